@@ -1,0 +1,31 @@
+package io.sentinelsync.core;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.random.RandomGenerator;
+
+/**
+ * Identifies one version of one rule set. IDs are random because they prefix bucket names: a cluster that is rebuilt
+ * from nothing must not reuse a name for which tablets hold another history.
+ */
+public record StreamId(long value) implements Comparable<StreamId> {
+    public static StreamId generate(RandomGenerator random) {
+        return new StreamId(random.nextLong(1L << 44, 1L << 48));
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static StreamId parse(String hexadecimal) {
+        return new StreamId(Long.parseLong(hexadecimal, 16));
+    }
+
+    @Override
+    public int compareTo(StreamId other) {
+        return Long.compare(value, other.value);
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return Long.toHexString(value);
+    }
+}
