@@ -1,0 +1,137 @@
+package io.sentinelsync.cluster.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One lane to one peer, from the connection attempt to the first failure. Confined to its event loop. */
+final class OutboundConnection extends FrameHandler {
+    private record PendingCall<R>(Codec<R> codec, CompletableFuture<R> response, ScheduledFuture<?> timer) {
+        void completeCall(int type, BinaryReader body) {
+            timer.cancel(false);
+            try {
+                if (type == FAILURE) {
+                    String code = body.readString();
+                    throw new ServiceException(() -> code, body.readString());
+                }
+                response.complete(codec.decoder().apply(body));
+            } catch (RuntimeException e) {
+                response.completeExceptionally(e);
+            }
+        }
+    }
+
+    private final Address peer;
+    private final EventLoop eventLoop;
+    private final Consumer<OutboundConnection> onClosed;
+    private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
+
+    /** Frames that await the connection attempt, so its timeout bounds them. */
+    private final List<ByteBuf> queuedFrames = new ArrayList<>();
+
+    private @Nullable Channel channel;
+    private @Nullable ServiceException closeCause;
+
+    OutboundConnection(Address peer, EventLoop eventLoop, Consumer<OutboundConnection> onClosed) {
+        this.peer = peer;
+        this.eventLoop = eventLoop;
+        this.onClosed = onClosed;
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    <R> void startCall(
+            long callId, RpcMethod<?, R> method, ByteBuf frame, Duration timeout, CompletableFuture<R> response) {
+        if (!writeFrame(frame)) {
+            response.completeExceptionally(
+                    closeCause != null
+                            ? closeCause
+                            : new ServiceException(
+                                    RpcError.RPC_UNAVAILABLE, "The send buffer for peer=%s is full.".formatted(peer)));
+            return;
+        }
+        ScheduledFuture<?> timer = eventLoop.schedule(
+                () -> {
+                    pendingCalls.remove(callId);
+                    response.completeExceptionally(Rpc.createTimeoutError(peer, method, timeout));
+                },
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+        pendingCalls.put(callId, new PendingCall<>(method.responseCodec(), response, timer));
+    }
+
+    /** Returns false if the frame was dropped. */
+    boolean writeFrame(ByteBuf frame) {
+        if (closeCause != null || (channel != null && !channel.isWritable())) {
+            return false;
+        }
+        if (channel == null) {
+            queuedFrames.add(frame);
+        } else {
+            channel.writeAndFlush(frame);
+        }
+        return true;
+    }
+
+    void failConnection(Throwable cause) {
+        if (closeCause != null) {
+            return;
+        }
+        var failure = new ServiceException(
+                RpcError.RPC_UNAVAILABLE,
+                "The connection to peer=%s failed: %s".formatted(peer, cause.getMessage()),
+                cause);
+        closeCause = failure;
+        onClosed.accept(this);
+        queuedFrames.clear();
+        for (PendingCall<?> call : pendingCalls.values()) {
+            call.timer().cancel(false);
+            call.response().completeExceptionally(failure);
+        }
+        pendingCalls.clear();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        channel = context.channel();
+        queuedFrames.forEach(context::write);
+        queuedFrames.clear();
+        context.flush();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failConnection(new IOException("connection closed"));
+    }
+
+    @Override
+    void handleFrame(Channel source, int type, long callId, BinaryReader body) {
+        PendingCall<?> call = pendingCalls.remove(callId);
+        if (call != null) {
+            call.completeCall(type, body);
+        }
+    }
+
+    @Override
+    void handleFailure(Channel source, Throwable cause) {
+        failConnection(cause);
+    }
+}

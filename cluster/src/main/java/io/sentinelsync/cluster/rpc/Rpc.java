@@ -1,0 +1,199 @@
+package io.sentinelsync.cluster.rpc;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ServiceException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's endpoint for calls to and from other nodes. Thread-safe. Handlers and response callbacks run on I/O threads
+ * and must not block. Messages of one lane to one peer arrive in call order, and a lost connection can drop any of them.
+ */
+public final class Rpc implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    private record Route(Address peer, Lane lane) {}
+
+    private final MethodRegistry registry = new MethodRegistry();
+    private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+    private final Map<Lane, EventLoop> localLoops = new ConcurrentHashMap<>();
+    private final AtomicLong lastCallId = new AtomicLong();
+    private final ExecutorService nameResolver =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("rpc-connect", true));
+    private final EventLoopGroup eventLoops;
+    private final @Nullable SslContext clientTls;
+    private final InetSocketAddress sourceAddress;
+    private final Address address;
+
+    private Rpc(RpcSettings settings) {
+        TlsFiles tls = settings.tls();
+        SslContext serverTls = tls == null ? null : tls.createServerContext();
+        clientTls = tls == null ? null : tls.createClientContext();
+        eventLoops = Transports.createEventLoops("io", settings.threadCount());
+        RateLimiter warningLimiter = RateLimiter.create(0.2);
+        Channel server = Transports.bindServer(eventLoops, settings.listen(), channel -> {
+            if (serverTls != null) {
+                channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
+            }
+            new InboundConnection(registry, warningLimiter).attachTo(channel);
+        });
+        var bound = (InetSocketAddress) server.localAddress();
+        sourceAddress = new InetSocketAddress(bound.getAddress(), 0);
+        address = settings.advertise().port() == 0
+                ? new Address(settings.advertise().host(), bound.getPort())
+                : settings.advertise();
+    }
+
+    public static Rpc start(RpcSettings settings) {
+        return new Rpc(settings);
+    }
+
+    /** Returns the advertised address. */
+    public Address getAddress() {
+        return address;
+    }
+
+    public EventLoopGroup getEventLoops() {
+        return eventLoops;
+    }
+
+    /** Sets or replaces the handler of {@code method}. */
+    public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        registry.register(method, handler);
+    }
+
+    /** Calls {@code method}. The result fails with the handler's {@link ServiceException} or with an {@link RpcError}. */
+    public <Q, R> CompletableFuture<R> call(Address peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        var response = new CompletableFuture<R>();
+        try {
+            if (peer.equals(address)) {
+                getLocalLoop(method).execute(() -> callLocally(method, request, timeout, response));
+            } else {
+                long callId = lastCallId.incrementAndGet();
+                ByteBuf frame = encodeRequest(callId, method, request);
+                OutboundConnection connection = getConnection(peer, method);
+                connection.getEventLoop().execute(() -> connection.startCall(callId, method, frame, timeout, response));
+            }
+        } catch (RejectedExecutionException e) {
+            response.completeExceptionally(new ServiceException(RpcError.RPC_UNAVAILABLE, "This node is stopping.", e));
+        }
+        return response;
+    }
+
+    /** Sends {@code message} with no response and no report of a failure. */
+    public <Q> void send(Address peer, RpcMethod<Q, ?> method, Q message) {
+        try {
+            if (peer.equals(address)) {
+                getLocalLoop(method).execute(() -> invokeLocally(method, message));
+            } else {
+                ByteBuf frame = encodeRequest(FrameHandler.ONE_WAY_CALL_ID, method, message);
+                OutboundConnection connection = getConnection(peer, method);
+                connection.getEventLoop().execute(() -> connection.writeFrame(frame));
+            }
+        } catch (RejectedExecutionException e) {
+            // This node is stopping, which the receiver handles like any other lost message.
+        }
+    }
+
+    @Override
+    public void close() {
+        nameResolver.shutdown();
+        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+
+    static ServiceException createTimeoutError(Address peer, RpcMethod<?, ?> method, Duration timeout) {
+        return new ServiceException(
+                RpcError.RPC_TIMEOUT,
+                "No response to method=%s from peer=%s within %d ms."
+                        .formatted(method.name(), peer, timeout.toMillis()));
+    }
+
+    private static <Q> ByteBuf encodeRequest(long callId, RpcMethod<Q, ?> method, Q request) {
+        return FrameHandler.encodeFrame(
+                FrameHandler.REQUEST,
+                callId,
+                writer -> method.requestCodec().encoder().accept(request, writer.writeInt(method.getWireId())));
+    }
+
+    private EventLoop getLocalLoop(RpcMethod<?, ?> method) {
+        return localLoops.computeIfAbsent(method.lane(), lane -> eventLoops.next());
+    }
+
+    private <Q, R> void callLocally(
+            RpcMethod<Q, R> method, Q request, Duration timeout, CompletableFuture<R> response) {
+        invokeLocally(method, request).whenComplete((value, failure) -> {
+            if (failure == null) {
+                response.complete(value);
+            } else {
+                response.completeExceptionally(ServiceException.from(failure));
+            }
+        });
+        if (!response.isDone()) {
+            ScheduledFuture<?> timer = getLocalLoop(method)
+                    .schedule(
+                            () -> response.completeExceptionally(createTimeoutError(address, method, timeout)),
+                            timeout.toNanos(),
+                            TimeUnit.NANOSECONDS);
+            response.whenComplete((value, failure) -> timer.cancel(false));
+        }
+    }
+
+    @SuppressWarnings("unchecked") // The registry keeps wire IDs unique, so the registration has the types of method.
+    private <Q, R> CompletableFuture<R> invokeLocally(RpcMethod<Q, R> method, Q request) {
+        try {
+            return ((MethodRegistry.Registration<Q, R>) registry.getRegistration(method.getWireId()))
+                    .invokeHandler(() -> request);
+        } catch (ServiceException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private OutboundConnection getConnection(Address peer, RpcMethod<?, ?> method) {
+        return connections.computeIfAbsent(new Route(peer, method.lane()), route -> {
+            var connection =
+                    new OutboundConnection(peer, eventLoops.next(), closed -> connections.remove(route, closed));
+            nameResolver.execute(() -> openChannel(peer, connection));
+            return connection;
+        });
+    }
+
+    private void openChannel(Address peer, OutboundConnection connection) {
+        new Bootstrap()
+                .group(connection.getEventLoop())
+                .channel(Transports.getChannelClass())
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(Transports.createInitializer(channel -> {
+                    if (clientTls != null) {
+                        channel.pipeline().addLast(clientTls.newHandler(channel.alloc(), peer.host(), peer.port()));
+                    }
+                    connection.attachTo(channel);
+                }))
+                .connect(peer.toSocketAddress(), sourceAddress)
+                .addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        connection.getEventLoop().execute(() -> connection.failConnection(attempt.cause()));
+                    }
+                });
+    }
+}

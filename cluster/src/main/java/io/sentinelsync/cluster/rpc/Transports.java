@@ -1,0 +1,71 @@
+package io.sentinelsync.cluster.rpc;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import java.util.function.Consumer;
+
+/** Selects Netty's transport: epoll on Linux, NIO elsewhere. */
+public final class Transports {
+    private Transports() {}
+
+    public static EventLoopGroup createEventLoops(String threadName, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    public static Class<? extends ServerSocketChannel> getServerChannelClass() {
+        return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    public static Class<? extends SocketChannel> getChannelClass() {
+        return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /** Listens on {@code address} and passes each accepted channel to {@code initializer}. */
+    public static Channel bindServer(EventLoopGroup eventLoops, Address address, Consumer<Channel> initializer) {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(getServerChannelClass())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(createInitializer(initializer))
+                .bind(address.toSocketAddress())
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new ServiceException(
+                    CoreError.INVALID_ARGUMENT,
+                    "Cannot listen on %s: %s".formatted(address, binding.cause()),
+                    binding.cause());
+        }
+        return binding.channel();
+    }
+
+    static ChannelHandler createInitializer(Consumer<Channel> initializer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                initializer.accept(channel);
+            }
+        };
+    }
+}
