@@ -1,0 +1,23 @@
+package io.sentinelsync.cluster.feed;
+
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.StreamHead;
+import java.util.List;
+
+/** Receives a {@link BucketFeed} in log order. The index of the head never decreases. */
+public interface BucketListener {
+    /**
+     * Reports that operations and requests up to {@code head} were skipped; acknowledged buckets are complete after it.
+     * This is the first call. It also replaces the entry that ends a snapshot, and a long backlog.
+     */
+    void onGap(StreamHead head);
+
+    /** Acknowledges {@code buckets}: all their operations after {@code head}, which is the last delivered head, follow. */
+    void onSubscribed(List<String> buckets, StreamHead head);
+
+    /**
+     * Receives the operations of subscribed buckets and all requests. Entries with neither are merged into heartbeats.
+     * While the head has an incomplete snapshot, operations above its checkpoint are withheld.
+     */
+    void onEntry(FeedEntry entry);
+}
