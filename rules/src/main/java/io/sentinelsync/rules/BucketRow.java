@@ -1,0 +1,6 @@
+package io.sentinelsync.rules;
+
+import io.sentinelsync.core.Bytes;
+
+/** A row in a bucket. {@code data} is a flat JSON object in UTF-8; all buckets of one row share the instance. */
+public record BucketRow(String bucket, String table, String id, Bytes data) {}

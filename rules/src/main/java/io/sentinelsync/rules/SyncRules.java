@@ -1,0 +1,60 @@
+package io.sentinelsync.rules;
+
+import io.sentinelsync.core.Bytes;
+import java.util.List;
+import java.util.Set;
+import org.bson.BsonDocument;
+
+/**
+ * A compiled rules file. Immutable and thread-safe.
+ *
+ * <p>Bucket names are a pure function of the rules text, and are unique within one compiled file only. They contain no
+ * version, so a caller that serves several versions must qualify them.
+ */
+public interface SyncRules {
+    int MAX_BUCKETS_PER_CONNECTION = 10_000;
+
+    /**
+     * Compiles {@code text} for the source database {@code database}.
+     *
+     * @param fileName appears in diagnostics only
+     * @throws RulesException if the text has any error
+     */
+    @SuppressWarnings("DoNotCallSuggester")
+    static SyncRules compile(String text, String fileName, String database) {
+        throw new RulesException(List.of(new Diagnostic(fileName, 1, "The rules compiler is not implemented yet.")));
+    }
+
+    List<Diagnostic> getWarnings();
+
+    /** Returns a hash of the compiled rules. Comments, layout and the case of keywords do not affect it. */
+    String getFingerprint();
+
+    /** Returns the collections that the rules name exactly, for data or for lookups. */
+    Set<String> getCollectionNames();
+
+    /** Returns the prefixes of wildcard collections. The empty prefix matches every collection. */
+    Set<String> getCollectionPrefixes();
+
+    boolean readsCollection(String collection);
+
+    /** Returns a query filter that matches at least every document that yields a row; empty to match all. */
+    BsonDocument getScanFilter(String collection);
+
+    /**
+     * Returns the rows of a document in a deterministic order, with no duplicate (bucket, table, id). Lookup rows are
+     * in buckets for which {@code Buckets.isLookup} holds; like data rows, they need the document's key as subkey.
+     * The result does not reference the array of {@code bson}.
+     *
+     * @throws DocumentRejectedException if the document is malformed, too large, too deep or fails an expression
+     */
+    List<BucketRow> evaluateDocument(String collection, Bytes bson);
+
+    /**
+     * Returns the buckets of a connection. If the result is not complete, load its lookup buckets and call again.
+     *
+     * @throws io.sentinelsync.core.ServiceException with {@link RulesError#TOO_MANY_BUCKETS} or {@link
+     *     RulesError#INVALID_PARAMETERS}
+     */
+    BucketResolution resolveBuckets(RequestContext request, LookupSource lookups);
+}
