@@ -1,0 +1,33 @@
+package io.sentinelsync.cluster;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.raft.RaftHost;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.NodeId;
+
+/** The cluster facilities that a node hands to each of its services. Thread-safe. */
+public interface ClusterContext {
+    NodeId getNodeId();
+
+    Rpc getRpc();
+
+    Metadata getMetadata();
+
+    RaftHost getRaftHost();
+
+    Liveness getLiveness();
+
+    EventLog getEventLog();
+
+    MeterRegistry getMeterRegistry();
+
+    /**
+     * Returns whether this node leads the metadata group. Controllers act only there. Two nodes can briefly both return
+     * true, so controllers write through {@link Metadata#update}.
+     */
+    boolean isCoordinator();
+
+    /** Stops the process because it cannot continue safely. */
+    void reportFatalError(Throwable failure);
+}

@@ -1,0 +1,11 @@
+package io.sentinelsync.cluster;
+
+import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.StreamId;
+import org.jspecify.annotations.Nullable;
+
+/** Records events for operators. Read the history with {@code snapshot.list(ClusterEvent.TABLE)}. */
+public interface EventLog {
+    /** Logs the event and adds it to the bounded, durable history in the background. Never blocks or throws. */
+    void recordEvent(ErrorCode code, @Nullable StreamId streamId, String message);
+}

@@ -1,0 +1,36 @@
+package io.sentinelsync.cluster.metadata;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The cluster's replicated records. Thread-safe. Reads and updates retry across leader changes and fail with {@code
+ * ClusterError.METADATA_UNAVAILABLE} after about ten seconds without a quorum; such an update may still commit.
+ */
+public interface Metadata {
+    /** Ends a subscription. */
+    interface Subscription extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Returns the local copy without blocking. It may be stale, but is at least as new as the start of this node. */
+    MetadataSnapshot getSnapshot();
+
+    /** Returns a snapshot that includes every update committed before the call. Concurrent calls share one read. */
+    CompletableFuture<MetadataSnapshot> readLatest();
+
+    /**
+     * Commits the changes that {@code updater} derives from a snapshot, exactly once and only if no other update came
+     * between; otherwise calls it again with a newer snapshot. Completes with a snapshot that includes the changes, or
+     * with the exception of {@code updater}, which must not block. An update with no changes is a linearizable read.
+     */
+    CompletableFuture<MetadataSnapshot> update(BiConsumer<MetadataSnapshot, MetadataChanges> updater);
+
+    /**
+     * Calls {@code listener} with the current snapshot and then with newer ones, possibly skipping versions. All
+     * listeners of a node share one thread, so hand slow work to another executor.
+     */
+    Subscription subscribe(Consumer<MetadataSnapshot> listener);
+}

@@ -1,0 +1,38 @@
+package io.sentinelsync.cluster.metadata;
+
+import io.sentinelsync.core.StreamId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the tablets of a rule set to its streams.
+ *
+ * @param candidatePermille the share of users now routed to {@code candidateStream}
+ * @param highestPermille the highest share ever routed to {@code candidateStream}
+ * @param floorCheckpointId the final checkpoint ID of the last retired stream (I7)
+ */
+public record RuleSetRecord(
+        String name,
+        String audience,
+        StreamId activeStream,
+        @Nullable StreamId candidateStream,
+        int candidatePermille,
+        int highestPermille,
+        long floorCheckpointId) {
+    public static final MetadataTable<RuleSetRecord> TABLE = new MetadataTable<>("rule-sets", RuleSetRecord.class);
+
+    public StreamId getRoutedStream(long userKey) {
+        return candidateStream != null && isInShare(userKey, candidatePermille) ? candidateStream : activeStream;
+    }
+
+    /** Returns every stream that may have served {@code userKey}, the active stream first. */
+    public List<StreamId> getPossibleStreams(long userKey) {
+        return candidateStream != null && isInShare(userKey, highestPermille)
+                ? List.of(activeStream, candidateStream)
+                : List.of(activeStream);
+    }
+
+    private static boolean isInShare(long userKey, int permille) {
+        return Math.floorMod(userKey, 1000) < permille;
+    }
+}

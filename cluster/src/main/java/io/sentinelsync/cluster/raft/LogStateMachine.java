@@ -1,0 +1,47 @@
+package io.sentinelsync.cluster.raft;
+
+import io.sentinelsync.core.Bytes;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * The deterministic state that a {@link ReplicatedLog} drives. Entry indexes start at 1 and have gaps, because Raft's
+ * own entries are not applied; index 0 means no entry.
+ *
+ * <p>Calls never overlap and each happens-before the next, but they come from several threads, and can start before
+ * {@link RaftHost#openLog} returns. An exception from any method is fatal for the node.
+ */
+public interface LogStateMachine {
+    /** Returns the index of the last entry in the state; replay starts after it. Read at open and after an install. */
+    long getDurableIndex();
+
+    /** Applies a committed entry. On the leader, the result completes {@link ReplicatedLog#append}. */
+    Bytes apply(long index, Bytes entry);
+
+    /**
+     * Makes the applied state durable and returns the index through which the log may be purged. It must not exceed
+     * what {@link #getDurableIndex} would return after a power loss; a lower value holds entries for readers. Called
+     * every few seconds, also when idle. It delays {@link #apply}, so an implementation may start a background flush
+     * and return the index of the previous one.
+     */
+    long flush();
+
+    /**
+     * Writes the applied state into {@code directory}, which does not exist yet (its parent does), and returns the
+     * index of the last entry in it. Called only when another member needs it. It delays {@link #apply}, so prefer hard
+     * links. Subdirectories are allowed.
+     */
+    long writeSnapshot(Path directory) throws IOException;
+
+    /** Durably replaces the state with the files in {@code directory}, which it may move. */
+    void installSnapshot(Path directory) throws IOException;
+
+    /** Durably drops all state. Called at open when the state does not match the local log. */
+    void reset() throws IOException;
+
+    /** This member leads and has applied all entries of earlier leaders. Must not block. */
+    default void onLeaderReady() {}
+
+    /** Follows each {@link #onLeaderReady}, at the latest when the log closes. Must not block. */
+    default void onLeadershipLost() {}
+}
