@@ -1,0 +1,12 @@
+package io.sentinelsync.cluster.rocks;
+
+import io.sentinelsync.core.ErrorCode;
+
+/** Failures of a {@link RocksStore}. */
+public enum RocksError implements ErrorCode {
+    /** A file is missing or fails its checksum. The database must be rebuilt from another copy. */
+    DATABASE_CORRUPTED,
+    /** An I/O error, such as a full disk. */
+    DATABASE_FAILED,
+    DATABASE_CLOSED
+}
