@@ -1,0 +1,64 @@
+package io.sentinelsync.replicator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The configuration of one node's replicator.
+ *
+ * @param directory holds one document index per stream, and nothing else
+ * @param database the source database, against which rules are compiled
+ * @param checkpointInterval the minimum time between checkpoints that no request waits for
+ * @param keepaliveInterval the age at which a stream replaces its logged resume token
+ * @param stallTimeout how long a barrier can be outstanding before the stream is reported as stalled
+ * @param collectionPollInterval how often a stream lists collections to find drops and renames
+ * @param memoryBytes the heap for changes, snapshot chunks and log entries in flight, shared by the streams that the
+ *     node leads
+ * @param threadCount the number of concurrent rule evaluations, and of concurrent snapshot chunks
+ * @param maxLogBytes how much of a stream's log a storage node can retain before it must copy from a peer instead
+ * @param diskQuotaBytes the size of one stream's log and document index at which the stream stalls
+ */
+public record ReplicatorSettings(
+        Path directory,
+        String database,
+        Duration checkpointInterval,
+        Duration keepaliveInterval,
+        Duration stallTimeout,
+        Duration collectionPollInterval,
+        long memoryBytes,
+        int threadCount,
+        long maxLogBytes,
+        long diskQuotaBytes) {
+
+    public ReplicatorSettings {
+        checkArgument(!checkpointInterval.isNegative(), "checkpointInterval=%s is negative.", checkpointInterval);
+        checkPositive("keepaliveIntervalMillis", keepaliveInterval.toMillis());
+        checkPositive("stallTimeoutMillis", stallTimeout.toMillis());
+        checkPositive("collectionPollIntervalMillis", collectionPollInterval.toMillis());
+        checkPositive("memoryBytes", memoryBytes);
+        checkPositive("threadCount", threadCount);
+        checkPositive("maxLogBytes", maxLogBytes);
+        checkPositive("diskQuotaBytes", diskQuotaBytes);
+    }
+
+    public static ReplicatorSettings createDefault(Path directory, String database) {
+        Runtime runtime = Runtime.getRuntime();
+        return new ReplicatorSettings(
+                directory,
+                database,
+                Duration.ofMillis(50),
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(3),
+                Duration.ofSeconds(1),
+                Math.min(runtime.maxMemory() / 8, 192L << 20),
+                Math.max(2, Math.min(8, runtime.availableProcessors())),
+                4L << 30,
+                1L << 40);
+    }
+
+    private static void checkPositive(String name, long value) {
+        checkArgument(value > 0, "%s=%s must be positive.", name, value);
+    }
+}
