@@ -1,0 +1,140 @@
+package io.sentinelsync.sentinel;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.Stamp.Barrier;
+import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SentinelStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.bson.BSONException;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.bson.BsonNumber;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/** A well-formed sentinel. Its counter may be used only after {@link SentinelClassifier} has accepted it. */
+public record SentinelDocument(
+        long epoch, long counter, long nonce, List<Barrier> barriers, List<CheckpointRequest> requests)
+        implements ParsedSentinel {
+    private static final int FORMAT_VERSION = 1;
+
+    /** Parses a post-image or a read of the sentinel; null means that it does not exist. */
+    public static ParsedSentinel parse(@Nullable Bytes bson) {
+        if (bson == null) {
+            return new Malformed(0, "The sentinel document was deleted.");
+        }
+        BsonDocument document = RawBson.wrapDocument(bson);
+        long epoch = 0;
+        try {
+            epoch = readPositiveInteger(document, SentinelStore.EPOCH_FIELD);
+            long version = readInteger(document, "version");
+            checkArgument(
+                    version == FORMAT_VERSION,
+                    "it has version=%s; this release reads version %s",
+                    version,
+                    FORMAT_VERSION);
+            return new SentinelDocument(
+                    epoch,
+                    readPositiveInteger(document, SentinelStore.COUNTER_FIELD),
+                    readInteger(document, "nonce"),
+                    readList(document, "barriers", SentinelDocument::readBarrier),
+                    readList(document, "requests", SentinelDocument::readRequest));
+        } catch (BSONException | IllegalArgumentException e) {
+            return new Malformed(epoch, "The sentinel document is malformed: %s.".formatted(e.getMessage()));
+        }
+    }
+
+    /** Returns the fields that every bump overwrites. */
+    public static BsonDocument encodeBumpFields(long nonce, List<? extends Stamp> stamps) {
+        var barriers = new BsonArray();
+        var requests = new BsonArray();
+        for (Stamp stamp : stamps) {
+            if (stamp instanceof Barrier barrier) {
+                barriers.add(new BsonDocument(
+                                "stream", new BsonString(barrier.streamId().toString()))
+                        .append("nonce", new BsonInt64(barrier.nonce())));
+            } else if (stamp instanceof CheckpointRequest request) {
+                requests.add(new BsonDocument("ruleSet", new BsonString(request.ruleSet()))
+                        .append("userKey", new BsonInt64(request.userKey()))
+                        .append("nonce", new BsonInt64(request.nonce())));
+            }
+        }
+        return new BsonDocument("version", new BsonInt32(FORMAT_VERSION))
+                .append("nonce", new BsonInt64(nonce))
+                .append("barriers", barriers)
+                .append("requests", requests);
+    }
+
+    public BsonDocument toBsonDocument() {
+        var document = new BsonDocument("_id", new BsonString(SentinelStore.DOCUMENT_ID))
+                .append(SentinelStore.EPOCH_FIELD, new BsonInt64(epoch))
+                .append(SentinelStore.COUNTER_FIELD, new BsonInt64(counter));
+        document.putAll(encodeBumpFields(
+                nonce,
+                Stream.<Stamp>concat(barriers.stream(), requests.stream()).toList()));
+        return document;
+    }
+
+    /** Returns the BSON that {@link #parse} reads. */
+    public Bytes toBytes() {
+        return RawBson.encodeDocument(toBsonDocument());
+    }
+
+    public SentinelId getId() {
+        return new SentinelId(epoch, counter, nonce);
+    }
+
+    public long getCheckpointId() {
+        return CheckpointIds.fromCounter(counter);
+    }
+
+    private static Barrier readBarrier(BsonDocument element) {
+        return new Barrier(StreamId.parse(element.getString("stream").getValue()), readInteger(element, "nonce"));
+    }
+
+    private static CheckpointRequest readRequest(BsonDocument element) {
+        return new CheckpointRequest(
+                element.getString("ruleSet").getValue(),
+                readInteger(element, "userKey"),
+                readInteger(element, "nonce"));
+    }
+
+    private static <T> List<T> readList(BsonDocument document, String field, Function<BsonDocument, T> elementReader) {
+        List<T> elements = new ArrayList<>();
+        for (BsonValue element : document.getArray(field)) {
+            elements.add(elementReader.apply(element.asDocument()));
+        }
+        return elements;
+    }
+
+    private static long readPositiveInteger(BsonDocument document, String field) {
+        long value = readInteger(document, field);
+        checkArgument(value > 0, "%s=%s is not positive", field, value);
+        return value;
+    }
+
+    /** Accepts every number type, because the condition of a bump does. */
+    private static long readInteger(BsonDocument document, String field) {
+        BsonValue value = document.get(field);
+        if (value == null || !(value.isNumber() || value.isDecimal128())) {
+            throw new IllegalArgumentException(field + " is missing or is not a number");
+        }
+        try {
+            return value.isInt64()
+                    ? value.asInt64().getValue()
+                    : ((BsonNumber) value).decimal128Value().bigDecimalValue().longValueExact();
+        } catch (ArithmeticException | NumberFormatException e) {
+            throw new IllegalArgumentException(field + " is not a 64-bit integer", e);
+        }
+    }
+}

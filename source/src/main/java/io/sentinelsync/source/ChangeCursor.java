@@ -1,0 +1,16 @@
+package io.sentinelsync.source;
+
+import java.util.List;
+
+/** A change stream on one server, for one thread. It never resumes by itself: after a failure, close it and reopen. */
+public interface ChangeCursor extends AutoCloseable {
+    /**
+     * Returns the next events in commit order as soon as there is one, or an empty list after about 250 ms. Documents
+     * are views of one reply of up to 16 MiB; keys and tokens are copies.
+     */
+    List<ChangeEvent> fetchBatch();
+
+    /** Never blocks or fails. Any thread may call it; a fetch in progress still runs until its reply or timeout. */
+    @Override
+    void close();
+}

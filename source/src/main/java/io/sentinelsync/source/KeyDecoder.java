@@ -1,0 +1,103 @@
+package io.sentinelsync.source;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import java.util.List;
+import org.bson.BsonArray;
+import org.bson.BsonBinary;
+import org.bson.BsonBinarySubType;
+import org.bson.BsonBoolean;
+import org.bson.BsonDateTime;
+import org.bson.BsonDbPointer;
+import org.bson.BsonDocument;
+import org.bson.BsonJavaScript;
+import org.bson.BsonJavaScriptWithScope;
+import org.bson.BsonMaxKey;
+import org.bson.BsonMinKey;
+import org.bson.BsonNull;
+import org.bson.BsonObjectId;
+import org.bson.BsonRegularExpression;
+import org.bson.BsonString;
+import org.bson.BsonTimestamp;
+import org.bson.BsonUndefined;
+import org.bson.BsonValue;
+import org.bson.types.ObjectId;
+
+/** Decodes what {@link KeyEncoder} wrote. */
+final class KeyDecoder {
+    private KeyDecoder() {}
+
+    static BsonValue readValue(BinaryReader reader) {
+        return readContent(reader.readByte(), reader);
+    }
+
+    private static BsonValue readContent(int tag, BinaryReader reader) {
+        return switch (tag) {
+            case KeyTags.MIN_KEY -> new BsonMinKey();
+            case KeyTags.UNDEFINED -> new BsonUndefined();
+            case KeyTags.NULL -> BsonNull.VALUE;
+            case KeyTags.NUMBER -> NumberKeys.readNumber(reader);
+            case KeyTags.STRING -> new BsonString(readText(reader));
+            case KeyTags.DOCUMENT -> readElements(reader);
+            case KeyTags.ARRAY -> new BsonArray(List.copyOf(readElements(reader).values()));
+            case KeyTags.BINARY -> readBinary(reader);
+            case KeyTags.OBJECT_ID -> new BsonObjectId(readObjectId(reader));
+            case KeyTags.BOOLEAN -> BsonBoolean.valueOf(reader.readBoolean());
+            case KeyTags.DATE_TIME -> new BsonDateTime(reader.readLong() ^ Long.MIN_VALUE);
+            case KeyTags.TIMESTAMP -> new BsonTimestamp(reader.readLong());
+            case KeyTags.REGULAR_EXPRESSION -> new BsonRegularExpression(readCString(reader), readCString(reader));
+            case KeyTags.DB_POINTER -> {
+                Bytes namespace = reader.readRaw(reader.readInt());
+                yield new BsonDbPointer(
+                        namespace.slice(0, namespace.length() - 1).toUtf8(), readObjectId(reader));
+            }
+            case KeyTags.JAVASCRIPT -> new BsonJavaScript(readText(reader));
+            case KeyTags.JAVASCRIPT_WITH_SCOPE -> new BsonJavaScriptWithScope(readText(reader), readElements(reader));
+            case KeyTags.MAX_KEY -> new BsonMaxKey();
+            default ->
+                throw new ServiceException(
+                        CoreError.MALFORMED_DATA, "A document key has the unknown tag=%d.".formatted(tag));
+        };
+    }
+
+    private static BsonDocument readElements(BinaryReader reader) {
+        var document = new BsonDocument();
+        for (int tag = reader.readByte(); tag != KeyTags.END; tag = reader.readByte()) {
+            document.put(readText(reader), readContent(tag, reader));
+        }
+        return document;
+    }
+
+    private static BsonBinary readBinary(BinaryReader reader) {
+        int length = reader.readInt();
+        byte subtype = (byte) reader.readByte();
+        Bytes data = reader.readRaw(length);
+        // The old binary subtype repeats its length in the data, and the driver adds that prefix when it encodes.
+        int prefixLength = subtype == BsonBinarySubType.OLD_BINARY.getValue() ? Math.min(length, Integer.BYTES) : 0;
+        return new BsonBinary(
+                subtype, data.slice(prefixLength, length - prefixLength).toArray());
+    }
+
+    private static ObjectId readObjectId(BinaryReader reader) {
+        return new ObjectId(reader.readRaw(BsonScanner.OBJECT_ID_BYTES).toArray());
+    }
+
+    private static String readText(BinaryReader reader) {
+        var text = new BinaryWriter();
+        for (int value = reader.readByte(); value != KeyTags.END; value = reader.readByte()) {
+            text.writeByte(value == KeyTags.TEXT_ESCAPE ? reader.readByte() - 1 : value);
+        }
+        return text.toBytes().toUtf8();
+    }
+
+    private static String readCString(BinaryReader reader) {
+        var text = new BinaryWriter();
+        for (int value = reader.readByte(); value != 0; value = reader.readByte()) {
+            text.writeByte(value);
+        }
+        return text.toBytes().toUtf8();
+    }
+}

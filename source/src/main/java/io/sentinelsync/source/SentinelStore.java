@@ -1,0 +1,38 @@
+package io.sentinelsync.source;
+
+import io.sentinelsync.core.Bytes;
+import java.util.OptionalLong;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking access to the sentinel document. Writes have majority write concern. A write that fails with
+ * {@link SourceException} may have been applied, and any write may be applied twice.
+ */
+public interface SentinelStore {
+    String COLLECTION = "_sentinel_sync";
+    String DOCUMENT_ID = "sentinel";
+    String EPOCH_FIELD = "epoch";
+    String COUNTER_FIELD = "counter";
+
+    /** Returns the sentinel as BSON, possibly stale, or null if it does not exist. */
+    @Nullable
+    Bytes readSentinel();
+
+    /**
+     * Increments the counter and sets {@code fields}, if the sentinel has {@code epoch} and
+     * {@code minCounter <= counter < ceiling}.
+     *
+     * @return the new counter, or empty if the condition did not hold
+     */
+    OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields);
+
+    /**
+     * Writes {@code replacement} if the sentinel still has the epoch field of {@code expected}, or is still absent when
+     * {@code expected} is null. Returns whether that condition held.
+     */
+    boolean replaceSentinel(@Nullable Bytes expected, BsonDocument replacement);
+
+    /** Returns, without blocking, whether a server that accepts writes has recently answered a heartbeat. */
+    boolean isReachable();
+}

@@ -1,0 +1,46 @@
+package io.sentinelsync.source;
+
+import io.sentinelsync.core.StreamId;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One database of the source. Implementations are thread-safe. Calls block for a bounded time, never retry, and fail
+ * with {@link SourceException}.
+ */
+public interface Source extends SentinelStore, AutoCloseable {
+    /**
+     * Opens a cursor on the selected collections, which need not exist, and on the sentinel.
+     *
+     * @param resumeAfter the token of a sentinel event, or null to start at the present. A source can accept a token
+     *     and still skip or repeat events
+     */
+    ChangeCursor openCursor(StreamId streamId, CollectionFilter filter, @Nullable ResumeToken resumeAfter);
+
+    /**
+     * Returns the selected collections that exist, ordered by name. Fails as MISCONFIGURED if one of them cannot be
+     * replicated. The answer can come from a server that lags behind a cursor.
+     */
+    List<CollectionInfo> listCollections(CollectionFilter filter);
+
+    /** Returns the document count from the collection's statistics; 0 if it does not exist. */
+    long estimateDocumentCount(String collection);
+
+    /** Returns 1 to {@code maxRangeCount} ascending, adjacent ranges of similar size that cover every possible key. */
+    List<KeyRange> splitKeyRanges(String collection, int maxRangeCount);
+
+    /**
+     * Reads the sentinel and then, on the same server, the first documents of {@code range}: at most
+     * {@code maxDocumentCount} and about 16 MiB.
+     *
+     * @param filter a query, possibly empty. The result can include documents that do not match it
+     */
+    Chunk readChunk(StreamId streamId, String collection, KeyRange range, BsonDocument filter, int maxDocumentCount);
+
+    /** Checks the requirements on the source without changing any document. Failures are returned as findings. */
+    List<Finding> checkSource(CollectionFilter filter);
+
+    @Override
+    void close();
+}
