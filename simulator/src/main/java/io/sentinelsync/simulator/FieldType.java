@@ -1,0 +1,29 @@
+package io.sentinelsync.simulator;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** The type of a generated field. */
+public enum FieldType {
+    /** 16 ASCII characters. */
+    @JsonProperty("string")
+    STRING,
+    @JsonProperty("int")
+    INT,
+    @JsonProperty("bool")
+    BOOL,
+    /** A BSON date. */
+    @JsonProperty("timestamp")
+    TIMESTAMP,
+    /** Four integers named a to d. */
+    @JsonProperty("object")
+    OBJECT,
+    /** Eight integers. */
+    @JsonProperty("array")
+    ARRAY,
+    /** A string that pads the document to its size. */
+    @JsonProperty("text")
+    TEXT,
+    /** Binary data that pads the document to its size. */
+    @JsonProperty("binary")
+    BINARY
+}
