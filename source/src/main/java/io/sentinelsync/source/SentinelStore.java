@@ -23,7 +23,7 @@ public interface SentinelStore {
      * Increments the counter and sets {@code fields}, if the sentinel has {@code epoch} and
      * {@code minCounter <= counter < ceiling}.
      *
-     * @return the new counter, or empty if the condition did not hold
+     * @return the new counter, or empty if the condition did not hold or the epoch or counter is not an integer
      */
     OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields);
 

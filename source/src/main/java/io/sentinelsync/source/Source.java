@@ -19,10 +19,10 @@ public interface Source extends SentinelStore, AutoCloseable {
     ChangeCursor openCursor(StreamId streamId, CollectionFilter filter, @Nullable ResumeToken resumeAfter);
 
     /**
-     * Returns the selected collections that exist, ordered by name. Fails as MISCONFIGURED if one of them cannot be
-     * replicated. The answer can come from a server that lags behind a cursor.
+     * Reads the sentinel and then, on the same server, the selected collections that exist. Fails as MISCONFIGURED if
+     * one of them cannot be replicated.
      */
-    List<CollectionInfo> listCollections(CollectionFilter filter);
+    CollectionListing listCollections(CollectionFilter filter);
 
     /** Returns the document count from the collection's statistics; 0 if it does not exist. */
     long estimateDocumentCount(String collection);

@@ -1,0 +1,77 @@
+package io.sentinelsync.sentinel.protocol;
+
+import io.sentinelsync.sentinel.Stamp;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Merges stamps into bumps: pending -> in flight -> written, or back to pending after a failure. One bump is in flight
+ * at a time, and bumps start at least {@code minInterval} apart. Not thread-safe.
+ */
+public final class BumpScheduler {
+    private final long minIntervalNanos;
+    private final int maxStampsPerBump;
+
+    // Both map a stamp to its sequence number, in ascending order.
+    private Map<Stamp, Long> pending = new LinkedHashMap<>();
+    private Map<Stamp, Long> inFlight = new LinkedHashMap<>();
+    private long lastSequence;
+    private OptionalLong lastStartNanos = OptionalLong.empty();
+
+    public BumpScheduler(Duration minInterval, int maxStampsPerBump) {
+        this.minIntervalNanos = minInterval.toNanos();
+        this.maxStampsPerBump = maxStampsPerBump;
+    }
+
+    /** Returns a sequence number; {@code stamp} is written once {@link #completeBump} returns at least that number. */
+    public long addStamp(Stamp stamp) {
+        // The bump in flight can precede the requester's write in the change stream, so a stamp never joins it (I1).
+        pending.putIfAbsent(stamp, ++lastSequence);
+        return lastSequence;
+    }
+
+    public int getPendingCount() {
+        return pending.size();
+    }
+
+    /** Returns the time until {@link #startBump} can succeed, or empty if it awaits a stamp or the bump in flight. */
+    public OptionalLong getDelayNanos(long nowNanos) {
+        if (pending.isEmpty() || !inFlight.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        long elapsedNanos = lastStartNanos.isPresent() ? nowNanos - lastStartNanos.getAsLong() : minIntervalNanos;
+        return OptionalLong.of(Math.max(0, minIntervalNanos - elapsedNanos));
+    }
+
+    /** Returns the stamps of the next bump, or an empty list if no bump is due. */
+    public List<Stamp> startBump(long nowNanos) {
+        if (getDelayNanos(nowNanos).orElse(Long.MAX_VALUE) > 0) {
+            return List.of();
+        }
+        lastStartNanos = OptionalLong.of(nowNanos);
+        Iterator<Map.Entry<Stamp, Long>> entries = pending.entrySet().iterator();
+        while (entries.hasNext() && inFlight.size() < maxStampsPerBump) {
+            Map.Entry<Stamp, Long> entry = entries.next();
+            inFlight.put(entry.getKey(), entry.getValue());
+            entries.remove();
+        }
+        return List.copyOf(inFlight.keySet());
+    }
+
+    /** Records the source's acknowledgement. Returns the sequence number through which all stamps are written. */
+    public long completeBump() {
+        inFlight.clear();
+        return pending.isEmpty() ? lastSequence : pending.values().iterator().next() - 1;
+    }
+
+    /** Returns the stamps in flight to the front of the queue. */
+    public void failBump() {
+        pending.forEach(inFlight::putIfAbsent);
+        pending = inFlight;
+        inFlight = new LinkedHashMap<>();
+    }
+}
