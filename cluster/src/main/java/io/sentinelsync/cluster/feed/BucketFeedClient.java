@@ -1,0 +1,264 @@
+package io.sentinelsync.cluster.feed;
+
+import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
+import io.sentinelsync.cluster.feed.FeedProtocol.Open;
+import io.sentinelsync.cluster.feed.FeedProtocol.Push;
+import io.sentinelsync.cluster.feed.FeedProtocol.Update;
+import io.sentinelsync.cluster.feed.MemberLocator.LocatedMember;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's side of one bucket feed. It moves to another member after any failure. Confined to its executor. */
+final class BucketFeedClient implements BucketFeed {
+    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(450).toNanos();
+    private static final long LIVE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long RENEWAL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** One subscription on one member. */
+    private static final class Session {
+        final long subscriptionId = ThreadLocalRandom.current().nextLong();
+        final Address member;
+        MemberRole role;
+        long sequence;
+        long consumedBytes;
+        long reportedBytes;
+        long updatedAtNanos = System.nanoTime();
+
+        /** Set on the I/O thread, so that a busy executor is not mistaken for a silent member. */
+        volatile long receivedAtNanos = updatedAtNanos;
+
+        Session(LocatedMember located) {
+            member = located.address();
+            role = located.role();
+        }
+    }
+
+    private final StreamId streamId;
+    private final Rpc rpc;
+    private final MemberLocator locator;
+    private final Consumer<LogPosition> witness;
+    private final Map<Long, Consumer<Push>> receivers;
+    private final Executor executor;
+    private final BucketListener listener;
+    private final ScheduledFuture<?> timer;
+    private final Set<String> buckets = new HashSet<>();
+    private final Set<String> changedBuckets = new LinkedHashSet<>();
+
+    /** The filter version that adds each unacknowledged bucket, in ascending order. */
+    private final Map<String, Long> unacknowledged = new LinkedHashMap<>();
+
+    private @Nullable Session session;
+    private @Nullable StreamHead head;
+    private long filterVersion;
+    private boolean isLocating;
+
+    /** Timeouts since the last progress. Each extends the next, so that a slow link can deliver a large entry. */
+    private int timeoutCount;
+
+    private volatile long liveUntilNanos = System.nanoTime();
+    private volatile boolean isClosed;
+
+    BucketFeedClient(
+            StreamId streamId,
+            Rpc rpc,
+            MemberLocator locator,
+            Map<Long, Consumer<Push>> receivers,
+            Consumer<LogPosition> witness,
+            Executor executor,
+            BucketListener listener) {
+        this.streamId = streamId;
+        this.rpc = rpc;
+        this.locator = locator;
+        this.witness = witness;
+        this.receivers = receivers;
+        this.executor = executor;
+        this.listener = listener;
+        timer = rpc.getEventLoops()
+                .scheduleWithFixedDelay(
+                        () -> executor.execute(this::handleTick),
+                        0,
+                        FeedProtocol.HEARTBEAT_INTERVAL.toMillis(),
+                        TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void addBuckets(Collection<String> added) {
+        for (String bucket : added) {
+            if (buckets.add(bucket)) {
+                unacknowledged.put(bucket, filterVersion + 1);
+                recordChange(bucket);
+            }
+        }
+    }
+
+    @Override
+    public void removeBuckets(Collection<String> removed) {
+        for (String bucket : removed) {
+            if (buckets.remove(bucket)) {
+                unacknowledged.remove(bucket);
+                recordChange(bucket);
+            }
+        }
+    }
+
+    @Override
+    public boolean isLive() {
+        return liveUntilNanos - System.nanoTime() > 0;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        timer.cancel(false);
+        executor.execute(this::closeSession);
+    }
+
+    private void recordChange(String bucket) {
+        if (changedBuckets.add(bucket) && changedBuckets.size() == 1) {
+            executor.execute(this::sendUpdate);
+        }
+    }
+
+    private void handleTick() {
+        long nowNanos = System.nanoTime();
+        if (session != null && nowNanos - session.receivedAtNanos > SILENCE_TIMEOUT_NANOS * (1 + timeoutCount)) {
+            timeoutCount = Math.min(timeoutCount + 1, 8);
+            closeSession();
+        }
+        if (session != null && nowNanos - session.updatedAtNanos > RENEWAL_INTERVAL_NANOS) {
+            sendUpdate();
+        }
+        if (!isLocating && (session == null || !session.role.isLeader())) {
+            isLocating = true;
+            locator.findMember(streamId)
+                    .whenCompleteAsync(
+                            (member, failure) -> {
+                                isLocating = false;
+                                if (failure == null
+                                        && !isClosed
+                                        && (session == null
+                                                || (!member.address().equals(session.member)
+                                                        && member.role().isBetterThan(session.role)))) {
+                                    openSession(member);
+                                }
+                            },
+                            executor);
+        }
+    }
+
+    private void openSession(LocatedMember member) {
+        closeSession();
+        var opened = new Session(member);
+        session = opened;
+        receivers.put(opened.subscriptionId, push -> {
+            opened.receivedAtNanos = System.nanoTime();
+            executor.execute(() -> handlePush(opened, push));
+        });
+        changedBuckets.clear();
+        var filter = new Update(streamId, opened.subscriptionId, ++filterVersion, 0, List.copyOf(buckets), List.of());
+        callMember(opened, FeedProtocol.OPEN, new Open(filter, rpc.getAddress(), head));
+    }
+
+    private void closeSession() {
+        if (session != null) {
+            receivers.remove(session.subscriptionId);
+            session = null;
+        }
+    }
+
+    private void sendUpdate() {
+        Session current = session;
+        if (current == null) {
+            return;
+        }
+        List<String> added = new ArrayList<>();
+        List<String> removed = new ArrayList<>();
+        if (!changedBuckets.isEmpty()) {
+            filterVersion++;
+            changedBuckets.forEach(bucket -> (buckets.contains(bucket) ? added : removed).add(bucket));
+            changedBuckets.clear();
+        }
+        current.updatedAtNanos = System.nanoTime();
+        current.reportedBytes = current.consumedBytes;
+        callMember(
+                current,
+                FeedProtocol.UPDATE,
+                new Update(streamId, current.subscriptionId, filterVersion, current.consumedBytes, added, removed));
+    }
+
+    private <Q> void callMember(Session target, RpcMethod<Q, Boolean> method, Q request) {
+        rpc.call(target.member, method, request, CALL_TIMEOUT)
+                .exceptionallyAsync(
+                        failure -> {
+                            if (target.equals(session)) {
+                                closeSession();
+                            }
+                            return false;
+                        },
+                        executor);
+    }
+
+    private void handlePush(Session sender, Push push) {
+        if (isClosed || !sender.equals(session)) {
+            return;
+        }
+        if (push.sequence() != ++sender.sequence) {
+            closeSession();
+            return;
+        }
+        sender.role = push.role();
+        sender.consumedBytes += push.entry().estimateSize();
+        if (push.role().knowsLeader()) {
+            liveUntilNanos = sender.receivedAtNanos + LIVE_TIMEOUT_NANOS;
+        }
+        StreamHead newHead = push.entry().head();
+        if (!newHead.equals(head)) {
+            timeoutCount = 0;
+        }
+        head = newHead;
+        witness.accept(newHead.position());
+        if (push.isGap()) {
+            listener.onGap(newHead);
+        } else {
+            listener.onEntry(push.entry());
+        }
+        acknowledgeBuckets(push.filterVersion(), newHead);
+        if (sender.consumedBytes - sender.reportedBytes > FeedProtocol.WINDOW_BYTES / 4) {
+            sendUpdate();
+        }
+    }
+
+    private void acknowledgeBuckets(long appliedFilterVersion, StreamHead at) {
+        if (unacknowledged.isEmpty()) {
+            return;
+        }
+        List<String> acknowledged = unacknowledged.entrySet().stream()
+                .takeWhile(bucket -> bucket.getValue() <= appliedFilterVersion)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!acknowledged.isEmpty()) {
+            acknowledged.forEach(unacknowledged::remove);
+            listener.onSubscribed(acknowledged, at);
+        }
+    }
+}

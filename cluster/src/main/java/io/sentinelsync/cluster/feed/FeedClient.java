@@ -1,0 +1,111 @@
+package io.sentinelsync.cluster.feed;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.raft.Member;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamId;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Implements {@link Feeds} over RPC. */
+public final class FeedClient implements Feeds, AutoCloseable {
+    private final NodeId nodeId;
+    private final Rpc rpc;
+    private final MemberLocator locator;
+    private final Map<Long, Consumer<FeedProtocol.Push>> receivers = new ConcurrentHashMap<>();
+    private final Map<StreamId, HeadReader> headReaders = new ConcurrentHashMap<>();
+    private final Map<StreamId, Long> flushedIndexes = new ConcurrentHashMap<>();
+    private final Map<StreamId, AtomicLong> seenIndexes = new ConcurrentHashMap<>();
+    private final ScheduledFuture<?> timer;
+
+    FeedClient(NodeId nodeId, Rpc rpc, Function<StreamId, List<Address>> memberLookup) {
+        this.nodeId = nodeId;
+        this.rpc = rpc;
+        this.locator = new MemberLocator(rpc, memberLookup);
+        rpc.register(FeedProtocol.PUSH, push -> {
+            receivers.getOrDefault(push.subscriptionId(), unused -> {}).accept(push);
+            return CompletableFuture.completedFuture(true);
+        });
+        timer = rpc.getEventLoops()
+                .scheduleWithFixedDelay(() -> flushedIndexes.forEach(this::sendFlushReport), 2, 2, TimeUnit.SECONDS);
+    }
+
+    public static FeedClient start(ClusterContext context) {
+        var client = new FeedClient(
+                context.getNodeId(),
+                context.getRpc(),
+                streamId -> context.getMetadata()
+                        .getSnapshot()
+                        .get(StreamPlacement.TABLE.getKey(streamId))
+                        .map(placement -> placement.members().stream()
+                                .map(Member::address)
+                                .toList())
+                        .orElse(List.of()));
+        context.getRaftHost()
+                .addWitness(
+                        groupId -> client.getSeenIndex(new StreamId(groupId)).get());
+        return client;
+    }
+
+    @Override
+    public CompletableFuture<StreamHead> readLatestHead(StreamId streamId) {
+        return headReaders
+                .computeIfAbsent(streamId, id -> new HeadReader(id, rpc, locator))
+                .readLatestHead();
+    }
+
+    @Override
+    public PartitionFeed subscribePartitions(
+            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
+        Consumer<LogPosition> witness = createWitness(streamId);
+        witness.accept(after);
+        return new PartitionFeedClient(
+                new FeedProtocol.PartitionRead(streamId, partitions, after), rpc, locator, witness, listener);
+    }
+
+    @Override
+    public void reportFlushedIndex(StreamId streamId, long index) {
+        flushedIndexes.put(streamId, index);
+        sendFlushReport(streamId, index);
+    }
+
+    @Override
+    public BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
+        return new BucketFeedClient(streamId, rpc, locator, receivers, createWitness(streamId), executor, listener);
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+    }
+
+    private AtomicLong getSeenIndex(StreamId streamId) {
+        return seenIndexes.computeIfAbsent(streamId, id -> new AtomicLong());
+    }
+
+    /** Records received positions as evidence for the restart rule (I9). */
+    private Consumer<LogPosition> createWitness(StreamId streamId) {
+        AtomicLong seenIndex = getSeenIndex(streamId);
+        return position -> seenIndex.accumulateAndGet(position.index(), Math::max);
+    }
+
+    private void sendFlushReport(StreamId streamId, long index) {
+        for (Address member : locator.getMembers(streamId)) {
+            rpc.send(member, FeedProtocol.REPORT_FLUSH, new FeedProtocol.FlushReport(streamId, nodeId, index));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package io.sentinelsync.cluster.feed;
+
+import io.sentinelsync.cluster.rpc.Lane;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamId;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between {@link FeedClient} and {@link FeedServer}. */
+final class FeedProtocol {
+    static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
+    /** The bytes of a bucket feed that can be sent but not yet consumed. */
+    static final int WINDOW_BYTES = 16 << 20;
+
+    private static final Codec<StreamId> STREAM_ID =
+            new Codec<>((id, writer) -> writer.writeLong(id.value()), reader -> new StreamId(reader.readLong()));
+
+    static final RpcMethod<StreamId, MemberRole> GET_ROLE = new RpcMethod<>(
+            "feed.getRole", Lane.CONTROL, STREAM_ID, new Codec<>(MemberRole::writeTo, MemberRole::readFrom));
+    static final RpcMethod<StreamId, StreamHead> READ_LATEST_HEAD =
+            new RpcMethod<>("feed.readLatestHead", Lane.CONTROL, STREAM_ID, StreamHead.CODEC);
+    static final RpcMethod<FlushReport, Boolean> REPORT_FLUSH = new RpcMethod<>(
+            "feed.reportFlush", Lane.CONTROL, Codec.ofJson(FlushReport.class), RpcMethod.ACKNOWLEDGEMENT);
+    static final RpcMethod<PartitionRead, PartitionBatch> READ_PARTITIONS = new RpcMethod<>(
+            "feed.readPartitions",
+            Lane.BULK,
+            new Codec<>(PartitionRead::writeTo, PartitionRead::readFrom),
+            new Codec<>(PartitionBatch::writeTo, PartitionBatch::readFrom));
+    static final RpcMethod<Open, Boolean> OPEN = new RpcMethod<>(
+            "feed.open", Lane.FEED, new Codec<>(Open::writeTo, Open::readFrom), RpcMethod.ACKNOWLEDGEMENT);
+    static final RpcMethod<Update, Boolean> UPDATE = new RpcMethod<>(
+            "feed.update", Lane.FEED, new Codec<>(Update::writeTo, Update::readFrom), RpcMethod.ACKNOWLEDGEMENT);
+    static final RpcMethod<Push, Boolean> PUSH = new RpcMethod<>(
+            "feed.push", Lane.FEED, new Codec<>(Push::writeTo, Push::readFrom), RpcMethod.ACKNOWLEDGEMENT);
+
+    private FeedProtocol() {}
+
+    record MemberRole(boolean knowsLeader, boolean isLeader) {
+        static final MemberRole ISOLATED = new MemberRole(false, false);
+
+        /** A leader learns of a commit first; a member that knows no leader learns nothing. */
+        boolean isBetterThan(MemberRole other) {
+            return (isLeader && !other.isLeader) || (knowsLeader && !other.knowsLeader);
+        }
+
+        void writeTo(BinaryWriter writer) {
+            writer.writeBoolean(knowsLeader).writeBoolean(isLeader);
+        }
+
+        static MemberRole readFrom(BinaryReader reader) {
+            return new MemberRole(reader.readBoolean(), reader.readBoolean());
+        }
+    }
+
+    record FlushReport(StreamId streamId, NodeId nodeId, long index) {}
+
+    record PartitionRead(StreamId streamId, BitSet partitions, LogPosition after) {
+        void writeTo(BinaryWriter writer) {
+            after.writeTo(writer.writeLong(streamId.value()).writeBytes(Bytes.wrap(partitions.toByteArray())));
+        }
+
+        static PartitionRead readFrom(BinaryReader reader) {
+            return new PartitionRead(
+                    new StreamId(reader.readLong()),
+                    BitSet.valueOf(reader.readBytes().toArray()),
+                    LogPosition.readFrom(reader));
+        }
+    }
+
+    /** {@code merged} is null if no entry was committed while the read waited. */
+    record PartitionBatch(boolean hasMore, @Nullable FeedEntry merged) {
+        void writeTo(BinaryWriter writer) {
+            writer.writeBoolean(hasMore).writeBoolean(merged != null);
+            if (merged != null) {
+                merged.writeTo(writer);
+            }
+        }
+
+        static PartitionBatch readFrom(BinaryReader reader) {
+            return new PartitionBatch(reader.readBoolean(), reader.readBoolean() ? FeedEntry.readFrom(reader) : null);
+        }
+    }
+
+    /** Changes a bucket feed's filter, opens its window and renews its lease. */
+    record Update(
+            StreamId streamId,
+            long subscriptionId,
+            long filterVersion,
+            long consumedBytes,
+            List<String> added,
+            List<String> removed) {
+        void writeTo(BinaryWriter writer) {
+            writer.writeLong(streamId.value())
+                    .writeLong(subscriptionId)
+                    .writeVarLong(filterVersion)
+                    .writeVarLong(consumedBytes)
+                    .writeStrings(added)
+                    .writeStrings(removed);
+        }
+
+        static Update readFrom(BinaryReader reader) {
+            return new Update(
+                    new StreamId(reader.readLong()),
+                    reader.readLong(),
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readStrings(),
+                    reader.readStrings());
+        }
+    }
+
+    /** Starts a bucket feed with its filter and position together; without a position it starts with a gap. */
+    record Open(Update filter, Address subscriber, @Nullable StreamHead after) {
+        void writeTo(BinaryWriter writer) {
+            filter.writeTo(writer);
+            writer.writeString(subscriber.toString()).writeBoolean(after != null);
+            if (after != null) {
+                after.writeTo(writer);
+            }
+        }
+
+        static Open readFrom(BinaryReader reader) {
+            return new Open(
+                    Update.readFrom(reader),
+                    Address.parse(reader.readString()),
+                    reader.readBoolean() ? StreamHead.readFrom(reader) : null);
+        }
+    }
+
+    /**
+     * One message of a bucket feed.
+     *
+     * @param sequence counts from 1, so that the subscriber detects a lost message
+     * @param filterVersion the filter that applies to all entries after this one
+     */
+    record Push(
+            long subscriptionId, long sequence, long filterVersion, boolean isGap, MemberRole role, FeedEntry entry) {
+        void writeTo(BinaryWriter writer) {
+            role.writeTo(writer.writeLong(subscriptionId)
+                    .writeVarLong(sequence)
+                    .writeVarLong(filterVersion)
+                    .writeBoolean(isGap));
+            entry.writeTo(writer);
+        }
+
+        static Push readFrom(BinaryReader reader) {
+            return new Push(
+                    reader.readLong(),
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readBoolean(),
+                    MemberRole.readFrom(reader),
+                    FeedEntry.readFrom(reader));
+        }
+    }
+}

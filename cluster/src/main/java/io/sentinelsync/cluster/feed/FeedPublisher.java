@@ -1,0 +1,231 @@
+package io.sentinelsync.cluster.feed;
+
+import io.sentinelsync.cluster.feed.FeedProtocol.FlushReport;
+import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
+import io.sentinelsync.cluster.feed.FeedProtocol.Open;
+import io.sentinelsync.cluster.feed.FeedProtocol.PartitionBatch;
+import io.sentinelsync.cluster.feed.FeedProtocol.PartitionRead;
+import io.sentinelsync.cluster.feed.FeedProtocol.Update;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.Operation;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamHead;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Serves the feeds of one stream from one member's applied entries. Thread-safe. */
+public final class FeedPublisher implements AutoCloseable {
+    private static final int READ_BYTES = 8 << 20;
+    private static final int LEASE_TICKS = 30;
+    private static final long LONG_POLL_MILLIS = 300;
+
+    /** A gateway that is further behind reads current state from storage instead of replaying history. */
+    private static final int MAX_BACKLOG_ENTRIES = 10_000;
+
+    private final NodeId nodeId;
+    private final Rpc rpc;
+    private final FeedSource source;
+    private final Executor readExecutor;
+    private final Consumer<FeedPublisher> onClose;
+    private final RecentEntries recentEntries;
+    private final Map<Long, BucketSubscription> subscriptions = new HashMap<>();
+    private final Set<BucketSubscription> readingSubscriptions = new HashSet<>();
+    private final Map<NodeId, Long> flushedIndexes = new ConcurrentHashMap<>();
+    private CompletableFuture<Boolean> nextEntry = new CompletableFuture<>();
+    private volatile StreamHead head;
+    private volatile MemberRole role = MemberRole.ISOLATED;
+
+    FeedPublisher(
+            NodeId nodeId,
+            Rpc rpc,
+            FeedSource source,
+            Executor readExecutor,
+            long cacheBytes,
+            Consumer<FeedPublisher> onClose) {
+        this.nodeId = nodeId;
+        this.rpc = rpc;
+        this.source = source;
+        this.readExecutor = readExecutor;
+        this.onClose = onClose;
+        this.recentEntries = new RecentEntries(cacheBytes);
+        this.head = source.getHead();
+    }
+
+    /** Publishes each accepted entry, in log order, once {@link FeedSource#readEntries} can return it. */
+    public synchronized void publishEntry(FeedEntry entry) {
+        recentEntries.addEntry(head.position(), entry, System.nanoTime());
+        advanceHead(entry.head());
+    }
+
+    /** Moves the head without entries, after a snapshot installation or a reset of the state machine. */
+    public synchronized void resetHead(StreamHead newHead) {
+        recentEntries.clear();
+        advanceHead(newHead);
+    }
+
+    /** Returns the index that each storage node last reported as durable. */
+    public Map<NodeId, Long> getFlushedIndexes() {
+        return Map.copyOf(flushedIndexes);
+    }
+
+    @Override
+    public synchronized void close() {
+        onClose.accept(this);
+        subscriptions.clear();
+    }
+
+    MemberRole refreshRole() {
+        Optional<NodeId> leader = source.getLeader();
+        var current = new MemberRole(leader.isPresent(), leader.equals(Optional.of(nodeId)));
+        role = current;
+        return current;
+    }
+
+    CompletableFuture<StreamHead> readLatestHead() {
+        return source.readLatestHead();
+    }
+
+    void recordFlush(FlushReport report) {
+        flushedIndexes.put(report.nodeId(), report.index());
+    }
+
+    void openSubscription(Open request) {
+        var subscription = new BucketSubscription(
+                request, () -> role, push -> rpc.send(request.subscriber(), FeedProtocol.PUSH, push));
+        synchronized (this) {
+            subscriptions.put(request.filter().subscriptionId(), subscription);
+            if (request.after() == null) {
+                subscription.sendGap(head);
+            } else {
+                subscription.sendHeartbeat();
+                sendBacklog(subscription);
+            }
+        }
+    }
+
+    synchronized void updateSubscription(Update update) {
+        BucketSubscription subscription = subscriptions.get(update.subscriptionId());
+        if (subscription == null) {
+            throw new ServiceException(
+                    FeedError.FEED_UNAVAILABLE,
+                    "The lease of subscriptionId=%d has expired.".formatted(update.subscriptionId()));
+        }
+        subscription.applyUpdate(update);
+        sendBacklog(subscription);
+    }
+
+    void handleTick() {
+        refreshRole();
+        synchronized (this) {
+            recentEntries.evictEntries(System.nanoTime());
+            subscriptions.values().removeIf(subscription -> subscription.handleTick() > LEASE_TICKS);
+        }
+    }
+
+    synchronized CompletableFuture<PartitionBatch> readPartitions(PartitionRead request) {
+        CompletableFuture<Boolean> available =
+                request.after().index() < head.position().index()
+                        ? CompletableFuture.completedFuture(true)
+                        : nextEntry.applyToEither(
+                                new CompletableFuture<Boolean>()
+                                        .completeOnTimeout(false, LONG_POLL_MILLIS, TimeUnit.MILLISECONDS),
+                                Function.identity());
+        return available.thenApplyAsync(
+                unused -> mergeEntries(readEntries(request.after()), request.partitions()), readExecutor);
+    }
+
+    private void advanceHead(StreamHead newHead) {
+        head = newHead;
+        subscriptions.values().forEach(this::sendBacklog);
+        CompletableFuture<Boolean> awaited = nextEntry;
+        nextEntry = new CompletableFuture<>();
+        awaited.complete(true);
+    }
+
+    private boolean hasEntriesAfter(LogPosition position) {
+        LogPosition last = head.position();
+        return position.index() <= last.index() && !position.equals(last);
+    }
+
+    private void sendBacklog(BucketSubscription subscription) {
+        while (hasEntriesAfter(subscription.getPosition())
+                && subscription.hasWindow()
+                && !readingSubscriptions.contains(subscription)) {
+            LogPosition position = subscription.getPosition();
+            List<FeedEntry> cached = recentEntries.getEntries(position, READ_BYTES);
+            if (!cached.isEmpty()) {
+                cached.forEach(subscription::sendEntry);
+            } else if (head.position().index() - position.index() > MAX_BACKLOG_ENTRIES) {
+                subscription.sendGap(head);
+            } else {
+                readingSubscriptions.add(subscription);
+                readExecutor.execute(() -> sendFromLog(subscription, position));
+            }
+        }
+    }
+
+    private void sendFromLog(BucketSubscription subscription, LogPosition position) {
+        List<FeedEntry> entries;
+        try {
+            entries = readEntries(position);
+        } catch (RuntimeException e) {
+            // Purged, diverged or unreadable: the gap below makes the gateway read storage.
+            entries = List.of();
+        }
+        synchronized (this) {
+            readingSubscriptions.remove(subscription);
+            if (entries.isEmpty() && hasEntriesAfter(position)) {
+                subscription.sendGap(head);
+            }
+            entries.forEach(subscription::sendEntry);
+            sendBacklog(subscription);
+        }
+    }
+
+    private List<FeedEntry> readEntries(LogPosition after) {
+        synchronized (this) {
+            List<FeedEntry> cached = recentEntries.getEntries(after, READ_BYTES);
+            if (!cached.isEmpty() || !hasEntriesAfter(after)) {
+                return cached;
+            }
+            if (after.index() == head.position().index()) {
+                throw new ServiceException(
+                        FeedError.FEED_DIVERGED,
+                        "The subscriber is at %s, but the log has %s.".formatted(after, head.position()));
+            }
+        }
+        return source.readEntries(after, READ_BYTES);
+    }
+
+    private PartitionBatch mergeEntries(List<FeedEntry> entries, BitSet partitions) {
+        if (entries.isEmpty()) {
+            return new PartitionBatch(false, null);
+        }
+        List<Operation> operations = new ArrayList<>();
+        for (FeedEntry entry : entries) {
+            for (Operation operation : entry.operations()) {
+                if (partitions.get(Buckets.getPartition(operation.bucket()))) {
+                    operations.add(operation);
+                }
+            }
+        }
+        StreamHead last = entries.get(entries.size() - 1).head();
+        return new PartitionBatch(hasEntriesAfter(last.position()), new FeedEntry(last, operations, List.of()));
+    }
+}

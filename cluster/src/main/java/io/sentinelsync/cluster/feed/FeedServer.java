@@ -1,0 +1,100 @@
+package io.sentinelsync.cluster.feed;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.feed.FeedProtocol.FlushReport;
+import io.sentinelsync.cluster.feed.FeedProtocol.Update;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Routes feed requests to the publishers of the streams of which this node is a member. */
+public final class FeedServer implements AutoCloseable {
+    private static final int READ_THREAD_COUNT = 4;
+
+    private final NodeId nodeId;
+    private final Rpc rpc;
+    private final long cacheBytesPerStream;
+    private final Map<StreamId, FeedPublisher> publishers = new ConcurrentHashMap<>();
+
+    /** Each subscriber has at most one read in progress, which bounds the queue. */
+    private final ExecutorService readExecutor =
+            Executors.newFixedThreadPool(READ_THREAD_COUNT, new DefaultThreadFactory("feed-read", true));
+
+    private final ScheduledFuture<?> timer;
+
+    FeedServer(NodeId nodeId, Rpc rpc, long cacheBytesPerStream) {
+        this.nodeId = nodeId;
+        this.rpc = rpc;
+        this.cacheBytesPerStream = cacheBytesPerStream;
+        rpc.register(
+                FeedProtocol.GET_ROLE,
+                streamId ->
+                        CompletableFuture.completedFuture(getPublisher(streamId).refreshRole()));
+        rpc.register(
+                FeedProtocol.READ_LATEST_HEAD,
+                streamId -> getPublisher(streamId).readLatestHead());
+        rpc.register(
+                FeedProtocol.READ_PARTITIONS,
+                read -> getPublisher(read.streamId()).readPartitions(read));
+        registerCommand(FeedProtocol.REPORT_FLUSH, FlushReport::streamId, FeedPublisher::recordFlush);
+        registerCommand(FeedProtocol.OPEN, open -> open.filter().streamId(), FeedPublisher::openSubscription);
+        registerCommand(FeedProtocol.UPDATE, Update::streamId, FeedPublisher::updateSubscription);
+        long intervalMillis = FeedProtocol.HEARTBEAT_INTERVAL.toMillis();
+        timer = rpc.getEventLoops()
+                .scheduleWithFixedDelay(
+                        () -> publishers.values().forEach(FeedPublisher::handleTick),
+                        intervalMillis,
+                        intervalMillis,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    public static FeedServer start(ClusterContext context) {
+        return new FeedServer(
+                context.getNodeId(), context.getRpc(), Runtime.getRuntime().maxMemory() / 64);
+    }
+
+    /** Starts serving {@code source}, whose methods can be called from now on. */
+    public FeedPublisher addStream(StreamId streamId, FeedSource source) {
+        var publisher = new FeedPublisher(
+                nodeId, rpc, source, readExecutor, cacheBytesPerStream, closed -> publishers.remove(streamId, closed));
+        publishers.put(streamId, publisher);
+        return publisher;
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+        publishers.values().forEach(FeedPublisher::close);
+        readExecutor.shutdown();
+    }
+
+    private <Q> void registerCommand(
+            RpcMethod<Q, Boolean> method, Function<Q, StreamId> streamIdOf, BiConsumer<FeedPublisher, Q> action) {
+        rpc.register(method, request -> {
+            action.accept(getPublisher(streamIdOf.apply(request)), request);
+            return CompletableFuture.completedFuture(true);
+        });
+    }
+
+    private FeedPublisher getPublisher(StreamId streamId) {
+        FeedPublisher publisher = publishers.get(streamId);
+        if (publisher == null) {
+            throw new ServiceException(
+                    FeedError.FEED_UNAVAILABLE,
+                    "nodeId=%s is not a member of streamId=%s.".formatted(nodeId, streamId));
+        }
+        return publisher;
+    }
+}

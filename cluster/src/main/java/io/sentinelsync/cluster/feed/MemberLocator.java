@@ -1,0 +1,68 @@
+package io.sentinelsync.cluster.feed;
+
+import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Finds the reachable member of a stream that learns of commits first. */
+final class MemberLocator {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** How long a follower's response waits for the leader's, so that a silent member does not delay the search. */
+    private static final long LEADER_WAIT_MILLIS = 50;
+
+    record LocatedMember(Address address, MemberRole role) {}
+
+    private final Rpc rpc;
+    private final Function<StreamId, List<Address>> memberLookup;
+
+    MemberLocator(Rpc rpc, Function<StreamId, List<Address>> memberLookup) {
+        this.rpc = rpc;
+        this.memberLookup = memberLookup;
+    }
+
+    List<Address> getMembers(StreamId streamId) {
+        return memberLookup.apply(streamId);
+    }
+
+    /** Probes all members. Fails with FEED_UNAVAILABLE if none responds. */
+    CompletableFuture<LocatedMember> findMember(StreamId streamId) {
+        var result = new CompletableFuture<LocatedMember>();
+        CompletableFuture<?>[] probes = getMembers(streamId).stream()
+                .map(address -> probeMember(streamId, address).thenCompose(member -> {
+                    if (member.role().isLeader()) {
+                        result.complete(member);
+                    }
+                    return result.completeOnTimeout(
+                            member, LEADER_WAIT_MILLIS * (member.role().knowsLeader() ? 1 : 2), TimeUnit.MILLISECONDS);
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(probes)
+                .whenComplete((unused, failure) -> result.completeExceptionally(new ServiceException(
+                        FeedError.FEED_UNAVAILABLE,
+                        "No member of streamId=%s is reachable.".formatted(streamId),
+                        failure)));
+        return result;
+    }
+
+    /** Prefers this node, if it is a member that knows a leader, because its feed costs no network transfer. */
+    CompletableFuture<LocatedMember> findNearestMember(StreamId streamId) {
+        return probeMember(streamId, rpc.getAddress())
+                .handle((local, failure) -> failure == null && local.role().knowsLeader()
+                        ? CompletableFuture.completedFuture(local)
+                        : findMember(streamId))
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<LocatedMember> probeMember(StreamId streamId, Address address) {
+        return rpc.call(address, FeedProtocol.GET_ROLE, streamId, PROBE_TIMEOUT)
+                .thenApply(role -> new LocatedMember(address, role));
+    }
+}

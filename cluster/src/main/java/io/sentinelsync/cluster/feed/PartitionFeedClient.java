@@ -1,0 +1,169 @@
+package io.sentinelsync.cluster.feed;
+
+import io.netty.channel.EventLoop;
+import io.sentinelsync.cluster.feed.FeedProtocol.PartitionBatch;
+import io.sentinelsync.cluster.feed.FeedProtocol.PartitionRead;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcError;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Polls a member for a storage node. One read is in progress at a time, and overlaps the listener's previous batch. */
+final class PartitionFeedClient implements PartitionFeed {
+    /** Storage is off the confirmation path, so it trades this delay for fewer, larger writes. */
+    private static final long BATCH_INTERVAL_MILLIS = 40;
+
+    private static final long RETRY_DELAY_MILLIS = 100;
+    private static final Duration READ_TIMEOUT = Duration.ofMillis(700);
+
+    /** Keepalive commits an entry every second, so this many empty polls suggest a member that is cut off. */
+    private static final int MAX_EMPTY_POLLS = 4;
+
+    private final StreamId streamId;
+    private final BitSet partitions;
+    private final Rpc rpc;
+    private final MemberLocator locator;
+    private final Consumer<LogPosition> witness;
+    private final PartitionListener listener;
+    private final EventLoop eventLoop;
+    private final Set<Address> purgedMembers = new HashSet<>();
+    private CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(true);
+    private LogPosition position;
+    private int emptyPollCount;
+
+    /** Recent timeouts. Each extends the next, so that a slow link can deliver a large batch. */
+    private int timeoutCount;
+
+    private volatile boolean isClosed;
+
+    PartitionFeedClient(
+            PartitionRead start,
+            Rpc rpc,
+            MemberLocator locator,
+            Consumer<LogPosition> witness,
+            PartitionListener listener) {
+        this.streamId = start.streamId();
+        this.partitions = (BitSet) start.partitions().clone();
+        this.position = start.after();
+        this.rpc = rpc;
+        this.locator = locator;
+        this.witness = witness;
+        this.listener = listener;
+        this.eventLoop = rpc.getEventLoops().next();
+        eventLoop.execute(this::selectMember);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    private void selectMember() {
+        if (isClosed) {
+            return;
+        }
+        boolean sawNoProgress = emptyPollCount >= MAX_EMPTY_POLLS;
+        emptyPollCount = 0;
+        (sawNoProgress ? locator.findMember(streamId) : locator.findNearestMember(streamId))
+                .whenCompleteAsync(
+                        (member, failure) -> {
+                            if (failure == null) {
+                                readBatch(member.address());
+                            } else {
+                                retryLater();
+                            }
+                        },
+                        eventLoop);
+    }
+
+    private void retryLater() {
+        eventLoop.schedule(this::selectMember, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void readBatch(Address member) {
+        rpc.call(
+                        member,
+                        FeedProtocol.READ_PARTITIONS,
+                        new PartitionRead(streamId, partitions, position),
+                        READ_TIMEOUT.multipliedBy(1L << timeoutCount))
+                .whenCompleteAsync(
+                        (batch, failure) -> {
+                            if (failure != null) {
+                                handleReadFailure(member, failure);
+                            } else {
+                                previousBatch
+                                        .thenRunAsync(() -> handleBatch(member, batch), eventLoop)
+                                        .exceptionally(this::failFeed);
+                            }
+                        },
+                        eventLoop);
+    }
+
+    private void handleBatch(Address member, PartitionBatch batch) {
+        if (isClosed) {
+            return;
+        }
+        FeedEntry merged = batch.merged();
+        if (merged == null) {
+            if (++emptyPollCount >= MAX_EMPTY_POLLS) {
+                selectMember();
+            } else {
+                readBatch(member);
+            }
+            return;
+        }
+        emptyPollCount = 0;
+        purgedMembers.clear();
+        position = merged.head().position();
+        witness.accept(position);
+        previousBatch = listener.onBatch(merged);
+        if (batch.hasMore()) {
+            readBatch(member);
+        } else {
+            timeoutCount = 0;
+            eventLoop.schedule(() -> readBatch(member), BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void handleReadFailure(Address member, Throwable failure) {
+        if (ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
+            timeoutCount = Math.min(timeoutCount + 1, 4);
+        }
+        if (ServiceException.hasCode(failure, FeedError.FEED_DIVERGED)) {
+            previousBatch.whenComplete((unused, batchFailure) -> failFeed(failure));
+        } else if (ServiceException.hasCode(failure, FeedError.FEED_PURGED) || !purgedMembers.isEmpty()) {
+            // Once one member has purged the position, copying the partitions beats waiting for an unreachable member.
+            purgedMembers.add(member);
+            locator.getMembers(streamId).stream()
+                    .filter(other -> !purgedMembers.contains(other))
+                    .findFirst()
+                    .ifPresentOrElse(
+                            this::readBatch,
+                            () -> previousBatch.whenComplete((unused, batchFailure) -> failFeed(new ServiceException(
+                                    FeedError.FEED_PURGED,
+                                    "No reachable member of streamId=%s has the entries after index=%d."
+                                            .formatted(streamId, position.index())))));
+        } else {
+            retryLater();
+        }
+    }
+
+    private @Nullable Void failFeed(Throwable failure) {
+        if (!isClosed) {
+            isClosed = true;
+            listener.onFailure(ServiceException.from(failure));
+        }
+        return null;
+    }
+}

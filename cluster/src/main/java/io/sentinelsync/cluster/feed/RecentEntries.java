@@ -1,0 +1,62 @@
+package io.sentinelsync.cluster.feed;
+
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.LogPosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The decoded tail of a stream log, bounded in bytes and age, so that current subscribers never read the disk. */
+final class RecentEntries {
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private record CachedEntry(FeedEntry entry, int size, long addedAtNanos) {}
+
+    private final Map<LogPosition, CachedEntry> entriesByPredecessor = new LinkedHashMap<>();
+    private final long maxBytes;
+    private long totalBytes;
+
+    RecentEntries(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    void addEntry(LogPosition predecessor, FeedEntry entry, long nowNanos) {
+        evictEntries(nowNanos);
+        var cached = new CachedEntry(entry, entry.estimateSize(), nowNanos);
+        entriesByPredecessor.put(predecessor, cached);
+        totalBytes += cached.size();
+    }
+
+    /** Returns consecutive entries up to about {@code limitBytes}; none if the successor of {@code after} is not cached. */
+    List<FeedEntry> getEntries(LogPosition after, int limitBytes) {
+        List<FeedEntry> entries = new ArrayList<>();
+        long size = 0;
+        CachedEntry next = entriesByPredecessor.get(after);
+        while (next != null && size < limitBytes) {
+            entries.add(next.entry());
+            size += next.size();
+            next = entriesByPredecessor.get(next.entry().head().position());
+        }
+        return entries;
+    }
+
+    void evictEntries(long nowNanos) {
+        Iterator<CachedEntry> iterator = entriesByPredecessor.values().iterator();
+        while (iterator.hasNext()) {
+            CachedEntry oldest = iterator.next();
+            if (totalBytes <= maxBytes && nowNanos - oldest.addedAtNanos() <= MAX_AGE_NANOS) {
+                return;
+            }
+            totalBytes -= oldest.size();
+            iterator.remove();
+        }
+    }
+
+    void clear() {
+        entriesByPredecessor.clear();
+        totalBytes = 0;
+    }
+}

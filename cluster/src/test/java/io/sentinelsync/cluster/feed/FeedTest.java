@@ -1,0 +1,233 @@
+package io.sentinelsync.cluster.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcSettings;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.Operation;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.StreamState;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FeedTest {
+    private static final StreamId STREAM = new StreamId(7);
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final List<FakeMember> members = List.of(new FakeMember("a"), new FakeMember("b"));
+    private final Rpc clientRpc = Rpc.start(RpcSettings.forLoopback(0));
+    private final FeedClient client = new FeedClient(
+            new NodeId("client"),
+            clientRpc,
+            id -> members.stream().map(member -> member.rpc.getAddress()).toList());
+    private final ExecutorService executor = Executors.newSingleThreadExecutor();
+    private final List<String> events = new CopyOnWriteArrayList<>();
+    private volatile NodeId leader = new NodeId("a");
+
+    @AfterEach
+    void closeNodes() {
+        clientRpc.close();
+        members.forEach(member -> member.rpc.close());
+        executor.shutdown();
+    }
+
+    @Test
+    void deliversOnlySubscribedBucketsAfterAcknowledgement() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        commitEntry(StreamState.STREAMING, "y");
+        commitEntry(StreamState.STREAMING, "x");
+
+        waitForEvents("gap 1", "subscribed [x] 1", "x 3");
+    }
+
+    @Test
+    void resumesBucketFeedWithoutGapAfterLeaderCrash() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        members.get(0).rpc.close();
+        commitEntry(StreamState.STREAMING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+        leader = new NodeId("b");
+
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2", "x 3");
+        assertThat(client.readLatestHead(STREAM).join().position().index()).isEqualTo(3);
+    }
+
+    @Test
+    void reportsGapWhenNextMemberHasPurgedThePosition() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        members.get(1).firstIndex = 3;
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+        members.get(0).rpc.close();
+
+        waitForEvents("gap 1", "subscribed [x] 1", "gap 2");
+    }
+
+    @Test
+    void replacesSnapshotOperationsWithGap() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        commitEntry(StreamState.RESNAPSHOTTING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+
+        waitForEvents("gap 1", "subscribed [x] 1", "gap 3", "x 4");
+    }
+
+    @Test
+    void deliversPartitionOperationsOnceAcrossLeaderCrash() {
+        commitEntry(StreamState.SNAPSHOTTING, "x");
+        commitEntry(StreamState.STREAMING, "y");
+        subscribePartitionOf("x", LogPosition.START);
+        waitForEvents("x 1");
+        members.get(0).rpc.close();
+        commitEntry(StreamState.STREAMING, "x");
+
+        waitForEvents("x 1", "x 3");
+    }
+
+    @Test
+    void readsPartitionsFromMemberThatHasNotPurged() {
+        commitEntry(StreamState.STREAMING, "x");
+        members.get(0).firstIndex = 2;
+        subscribePartitionOf("x", LogPosition.START);
+        waitForEvents("x 1");
+
+        members.get(1).firstIndex = 2;
+        subscribePartitionOf("x", LogPosition.START);
+        waitForEvents("x 1", "FEED_PURGED");
+    }
+
+    @Test
+    void stopsPartitionFeedWhoseHashDiffers() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribePartitionOf("x", new LogPosition(1, 99));
+
+        waitForEvents("FEED_DIVERGED");
+    }
+
+    @Test
+    void reportsFlushedIndexToEveryMember() {
+        client.reportFlushedIndex(STREAM, 5);
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(members)
+                        .allSatisfy(member -> assertThat(member.publisher.getFlushedIndexes())
+                                .containsEntry(new NodeId("client"), 5L)));
+    }
+
+    private void commitEntry(StreamState state, String bucket) {
+        members.forEach(member -> member.appendEntry(state, bucket));
+    }
+
+    private void waitForEvents(String... expected) {
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(events).containsExactly(expected));
+    }
+
+    private void subscribeBucket(String bucket) {
+        BucketFeed feed = client.subscribeBuckets(STREAM, executor, new RecordingListener());
+        executor.execute(() -> feed.addBuckets(List.of(bucket)));
+        await().atMost(TIMEOUT).until(() -> events.size() == 2);
+    }
+
+    private void subscribePartitionOf(String bucket, LogPosition after) {
+        var partitions = new BitSet();
+        partitions.set(Buckets.getPartition(bucket));
+        client.subscribePartitions(STREAM, partitions, after, new RecordingListener());
+    }
+
+    private final class RecordingListener implements BucketListener, PartitionListener {
+        @Override
+        public void onGap(StreamHead head) {
+            events.add("gap " + head.position().index());
+        }
+
+        @Override
+        public void onSubscribed(List<String> buckets, StreamHead head) {
+            events.add("subscribed " + buckets + " " + head.position().index());
+        }
+
+        @Override
+        public void onEntry(FeedEntry entry) {
+            entry.operations().forEach(operation -> events.add(operation.bucket() + " " + operation.opId()));
+        }
+
+        @Override
+        public CompletableFuture<?> onBatch(FeedEntry merged) {
+            onEntry(merged);
+            return CompletableFuture.completedFuture(true);
+        }
+
+        @Override
+        public void onFailure(ServiceException failure) {
+            events.add(failure.getCode());
+        }
+    }
+
+    /** A member with no entry cache, so that every delivery reads its log. */
+    private final class FakeMember implements FeedSource {
+        final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
+        final List<FeedEntry> entries = new CopyOnWriteArrayList<>();
+        final FeedPublisher publisher;
+        volatile long firstIndex = 1;
+
+        FakeMember(String name) {
+            publisher = new FeedServer(new NodeId(name), rpc, 0).addStream(STREAM, this);
+        }
+
+        void appendEntry(StreamState state, String bucket) {
+            long index = entries.size() + 1L;
+            long checkpointId =
+                    state == StreamState.STREAMING ? index : getHead().checkpointId();
+            var entry = new FeedEntry(
+                    new StreamHead(new LogPosition(index, index), index, checkpointId, checkpointId, state),
+                    List.of(new Operation(bucket, index, Operation.Kind.PUT, 1, Bytes.EMPTY, Bytes.EMPTY)),
+                    List.of());
+            entries.add(entry);
+            publisher.publishEntry(entry);
+        }
+
+        @Override
+        public StreamHead getHead() {
+            return entries.isEmpty()
+                    ? StreamHead.INITIAL
+                    : entries.get(entries.size() - 1).head();
+        }
+
+        @Override
+        public Optional<NodeId> getLeader() {
+            return Optional.ofNullable(leader);
+        }
+
+        @Override
+        public List<FeedEntry> readEntries(LogPosition after, int maxBytes) {
+            if (after.index() + 1 < firstIndex) {
+                throw new ServiceException(FeedError.FEED_PURGED, "firstIndex=" + firstIndex);
+            }
+            return entries.stream().skip(after.index()).toList();
+        }
+
+        @Override
+        public CompletableFuture<StreamHead> readLatestHead() {
+            return CompletableFuture.completedFuture(getHead());
+        }
+    }
+}
