@@ -1,0 +1,107 @@
+package io.sentinelsync.bench.cluster;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.simulator.SimulatorConfig;
+import io.sentinelsync.simulator.SimulatorControl;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The content of {@code cluster.json}: how to reach a running cluster. It contains secrets.
+ *
+ * @param signingKey the Base64url HS256 key that signs tablets' tokens
+ * @param sourceNodes the simulator's processes; empty for an external source
+ */
+public record ClusterDescriptor(
+        String sourceUri,
+        String database,
+        String adminToken,
+        String signingKey,
+        List<ServiceNode> nodes,
+        List<SourceNode> sourceNodes) {
+    public static final String FILE_NAME = "cluster.json";
+
+    public record ServiceNode(NodeId id, long pid, String dataDirectory, String syncUrl, String adminUrl) {}
+
+    public record SourceNode(long pid, String dataDirectory, SimulatorConfig.Node endpoints) {}
+
+    public static ClusterDescriptor readFile(Path file) {
+        try {
+            return Json.decode(Bytes.wrap(Files.readAllBytes(file)), ClusterDescriptor.class);
+        } catch (NoSuchFileException e) {
+            throw new ServiceException(
+                    CoreError.INVALID_ARGUMENT,
+                    "%s does not exist. Remedy: start a cluster there with `cluster up`.".formatted(file),
+                    e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public AdminClient createAdminClient() {
+        return new AdminClient(
+                nodes.stream().map(node -> URI.create(node.adminUrl())).toList(), adminToken, null);
+    }
+
+    public TokenIssuer createTokenIssuer() {
+        return new TokenIssuer(signingKey);
+    }
+
+    public SimulatorControl createSimulatorControl() {
+        return new SimulatorControl(
+                sourceNodes.stream().map(SourceNode::endpoints).toList());
+    }
+
+    /** Returns the last known process ID of each service node, then of each source node. */
+    public Map<NodeId, Long> listPids() {
+        Map<NodeId, Long> pids = new LinkedHashMap<>();
+        nodes.forEach(node -> pids.put(node.id(), node.pid()));
+        sourceNodes.forEach(node -> pids.put(node.endpoints().id(), node.pid()));
+        return pids;
+    }
+
+    ClusterDescriptor withNode(ServiceNode added) {
+        return new ClusterDescriptor(
+                sourceUri,
+                database,
+                adminToken,
+                signingKey,
+                Stream.concat(nodes.stream(), Stream.of(added)).toList(),
+                sourceNodes);
+    }
+
+    ClusterDescriptor withPid(NodeId id, long pid) {
+        return new ClusterDescriptor(
+                sourceUri,
+                database,
+                adminToken,
+                signingKey,
+                nodes.stream()
+                        .map(node -> node.id().equals(id)
+                                ? new ServiceNode(id, pid, node.dataDirectory(), node.syncUrl(), node.adminUrl())
+                                : node)
+                        .toList(),
+                sourceNodes.stream()
+                        .map(node -> node.endpoints().id().equals(id)
+                                ? new SourceNode(pid, node.dataDirectory(), node.endpoints())
+                                : node)
+                        .toList());
+    }
+
+    @Override
+    public String toString() {
+        return "ClusterDescriptor[nodes=%s, sourceNodes=%s]".formatted(nodes, sourceNodes);
+    }
+}

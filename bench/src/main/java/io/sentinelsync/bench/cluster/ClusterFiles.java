@@ -1,0 +1,178 @@
+package io.sentinelsync.bench.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sentinelsync.bench.cluster.ClusterDescriptor.ServiceNode;
+import io.sentinelsync.bench.cluster.ClusterDescriptor.SourceNode;
+import io.sentinelsync.cluster.raft.Member;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.simulator.SimulatorConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Generates a local cluster's secrets and configuration files. */
+final class ClusterFiles {
+    private static final String HOST = "127.0.0.1";
+
+    private record NodeAddresses(Address sync, Address admin, Address rpc) {
+        static NodeAddresses allocate(IntSupplier ports) {
+            return new NodeAddresses(allocateAddress(ports), allocateAddress(ports), allocateAddress(ports));
+        }
+    }
+
+    private ClusterFiles() {}
+
+    static void createCluster(LocalClusterSettings settings) {
+        IntSupplier ports = createPortSupplier(settings);
+        List<NodeAddresses> addresses = Stream.generate(() -> NodeAddresses.allocate(ports))
+                .limit(settings.nodeCount)
+                .toList();
+        List<SimulatorConfig.Node> simulatorNodes = IntStream.rangeClosed(1, settings.sourceNodeCount)
+                .mapToObj(number -> new SimulatorConfig.Node(
+                        new NodeId("source-" + number),
+                        allocateAddress(ports),
+                        allocateAddress(ports),
+                        allocateAddress(ports)))
+                .toList();
+        List<SourceNode> sourceNodes = IntStream.range(0, simulatorNodes.size())
+                .mapToObj(index -> createSourceNode(settings, simulatorNodes, index))
+                .toList();
+        String sourceUri = settings.sourceUri != null ? settings.sourceUri : SimulatorConfig.formatUri(simulatorNodes);
+        var descriptor = new ClusterDescriptor(
+                sourceUri, settings.database, generateSecret(), generateSecret(), List.of(), sourceNodes);
+        JsonNode founders = Json.MAPPER.valueToTree(IntStream.range(0, Math.min(3, settings.nodeCount))
+                .mapToObj(index ->
+                        new Member(formatNodeId(index), addresses.get(index).rpc()))
+                .toList());
+        for (NodeAddresses nodeAddresses : addresses) {
+            descriptor = descriptor.withNode(createServiceNode(settings, descriptor, nodeAddresses, founders));
+        }
+        writePrivateJson(settings.directory.resolve(ClusterDescriptor.FILE_NAME), descriptor);
+    }
+
+    /** Writes the files of one more service node, which has the founders of the first. */
+    static ClusterDescriptor addServiceNode(LocalClusterSettings settings, ClusterDescriptor descriptor) {
+        try {
+            JsonNode founders = Json.MAPPER
+                    .readTree(getProcess(settings.directory, formatNodeId(0))
+                            .getConfigFile()
+                            .toFile())
+                    .at("/cluster/founders");
+            return descriptor.withNode(
+                    createServiceNode(settings, descriptor, NodeAddresses.allocate(FreePorts::allocatePort), founders));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static NodeProcess getProcess(Path directory, NodeId nodeId) {
+        return new NodeProcess(directory.resolve(nodeId.value()));
+    }
+
+    /** Rewrites cluster.json under a lock that excludes other threads and processes. */
+    static synchronized ClusterDescriptor updateDescriptor(Path directory, UnaryOperator<ClusterDescriptor> update) {
+        Path file = directory.resolve(ClusterDescriptor.FILE_NAME);
+        try (FileChannel lockFile = FileChannel.open(
+                directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lockFile.lock();
+            ClusterDescriptor updated = update.apply(ClusterDescriptor.readFile(file));
+            writePrivateJson(file, updated);
+            return updated;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Atomically replaces {@code file} with one that only its owner can read. */
+    static void writePrivateJson(Path file, Object value) {
+        try {
+            Path temporaryFile =
+                    Files.createTempFile(Files.createDirectories(requireNonNull(file.getParent())), ".", ".tmp");
+            Files.writeString(
+                    temporaryFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static SourceNode createSourceNode(
+            LocalClusterSettings settings, List<SimulatorConfig.Node> nodes, int index) {
+        SimulatorConfig.Node node = nodes.get(index);
+        NodeProcess process = getProcess(settings.directory, node.id());
+        String dataDirectory = process.getDataDirectory().toString();
+        process.writeFiles(
+                "simulator",
+                new SimulatorConfig(
+                        node.id(),
+                        nodes,
+                        settings.sourceVoterCount,
+                        dataDirectory,
+                        settings.database,
+                        settings.sourceBehavior,
+                        settings.baseData,
+                        settings.recordedFields),
+                settings.sourceOptions.apply(index));
+        return new SourceNode(0, dataDirectory, node);
+    }
+
+    private static ServiceNode createServiceNode(
+            LocalClusterSettings settings, ClusterDescriptor cluster, NodeAddresses addresses, JsonNode founders) {
+        int index = cluster.nodes().size();
+        NodeId nodeId = formatNodeId(index);
+        NodeProcess process = getProcess(settings.directory, nodeId);
+        String dataDirectory = process.getDataDirectory().toString();
+        ObjectNode config = Json.MAPPER.createObjectNode();
+        config.putObject("node").put("id", nodeId.value()).put("data_directory", dataDirectory);
+        config.putObject("cluster").put("listen", addresses.rpc().toString()).set("founders", founders.deepCopy());
+        config.putObject("source").put("uri", cluster.sourceUri()).put("database", cluster.database());
+        config.putObject("gateway")
+                .put("listen", addresses.sync().toString())
+                .putArray("inline_keys")
+                .addPOJO(TokenIssuer.createJwk(cluster.signingKey()));
+        config.putObject("admin").put("listen", addresses.admin().toString()).put("token", cluster.adminToken());
+        settings.configEditors.forEach(editor -> editor.accept(index, config));
+        process.writeFiles("node", config, settings.nodeOptions.apply(index));
+        return new ServiceNode(
+                nodeId,
+                0,
+                dataDirectory,
+                "http://" + config.at("/gateway/listen").asText(),
+                "http://" + config.at("/admin/listen").asText());
+    }
+
+    private static IntSupplier createPortSupplier(LocalClusterSettings settings) {
+        return settings.basePort == 0 ? FreePorts::allocatePort : new AtomicInteger(settings.basePort)::getAndIncrement;
+    }
+
+    private static Address allocateAddress(IntSupplier ports) {
+        return new Address(HOST, ports.getAsInt());
+    }
+
+    private static NodeId formatNodeId(int index) {
+        return new NodeId("node-" + (index + 1));
+    }
+
+    private static String generateSecret() {
+        byte[] secret = new byte[32];
+        new SecureRandom().nextBytes(secret);
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+    }
+}

@@ -1,0 +1,45 @@
+package io.sentinelsync.bench.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Finds ports for child processes, below the ephemeral range so that no outgoing connection takes one meanwhile. */
+public final class FreePorts {
+    private static final int FIRST_PORT = 20_000;
+    private static final int BLOCK_SIZE = 64;
+    private static final int BLOCK_COUNT = 190;
+
+    /** Listening on a block's first port reserves the block against other processes that use this class. */
+    private static final Deque<ServerSocket> RESERVATIONS = new ArrayDeque<>();
+
+    private static int nextPort;
+
+    private FreePorts() {}
+
+    public static synchronized int allocatePort() {
+        for (int attempt = 0; attempt < BLOCK_SIZE * BLOCK_COUNT; attempt++) {
+            try {
+                if (RESERVATIONS.isEmpty() || nextPort == RESERVATIONS.getLast().getLocalPort() + BLOCK_SIZE) {
+                    RESERVATIONS.add(bindPort(FIRST_PORT
+                            + BLOCK_SIZE * ThreadLocalRandom.current().nextInt(BLOCK_COUNT)));
+                    nextPort = RESERVATIONS.getLast().getLocalPort() + 1;
+                }
+                try (ServerSocket probe = bindPort(nextPort++)) {
+                    return probe.getLocalPort();
+                }
+            } catch (IOException e) {
+                // The port is in use; the next attempt takes another.
+            }
+        }
+        throw new IllegalStateException(
+                "No free port from %d to %d".formatted(FIRST_PORT, FIRST_PORT + BLOCK_SIZE * BLOCK_COUNT));
+    }
+
+    private static ServerSocket bindPort(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    }
+}

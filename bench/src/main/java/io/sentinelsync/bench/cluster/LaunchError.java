@@ -1,0 +1,11 @@
+package io.sentinelsync.bench.cluster;
+
+import io.sentinelsync.core.ErrorCode;
+
+/** Failures to start or reach a cluster. */
+public enum LaunchError implements ErrorCode {
+    ADMIN_UNAVAILABLE,
+    STATUS_TIMEOUT,
+    NODE_EXITED,
+    STREAM_STALLED
+}
