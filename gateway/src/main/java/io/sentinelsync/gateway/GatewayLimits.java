@@ -1,0 +1,51 @@
+package io.sentinelsync.gateway;
+
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import java.time.Duration;
+
+/**
+ * The limits of one gateway process.
+ *
+ * @param maxConnections sync streams, further limited by the process's file descriptors
+ * @param maxConnectionsPerUser sync streams of one user in one rule set
+ * @param maxRequestsPerUserPerSecond stream and checkpoint requests of one user in one rule set, averaged over 10 s
+ * @param maxPendingRequests unanswered checkpoint requests of one rule set
+ * @param maxRequestBytes the size of a request body or WebSocket message
+ * @param maxBufferedBytes response bytes that sockets have not accepted yet, over all connections
+ * @param maxTokenLifetime the largest accepted {@code exp - iat}
+ * @param checkpointRequestTimeout the time after which an unanswered checkpoint request gets status 503
+ */
+public record GatewayLimits(
+        int maxConnections,
+        int maxConnectionsPerUser,
+        int maxRequestsPerUserPerSecond,
+        int maxPendingRequests,
+        int maxRequestBytes,
+        long maxBufferedBytes,
+        Duration maxTokenLifetime,
+        Duration checkpointRequestTimeout) {
+    public GatewayLimits {
+        checkPositive("maxConnections", maxConnections);
+        checkPositive("maxConnectionsPerUser", maxConnectionsPerUser);
+        checkPositive("maxRequestsPerUserPerSecond", maxRequestsPerUserPerSecond);
+        checkPositive("maxPendingRequests", maxPendingRequests);
+        checkPositive("maxRequestBytes", maxRequestBytes);
+        checkPositive("maxBufferedBytes", maxBufferedBytes);
+        checkPositive("maxTokenLifetime", maxTokenLifetime.toSeconds());
+        checkPositive("checkpointRequestTimeout", checkpointRequestTimeout.toMillis());
+    }
+
+    public static GatewayLimits createDefault() {
+        long maxBufferedBytes = Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 6);
+        return new GatewayLimits(
+                100_000, 1_000, 1_000, 50_000, 4 << 20, maxBufferedBytes, Duration.ofDays(1), Duration.ofSeconds(20));
+    }
+
+    static void checkPositive(String name, long value) {
+        if (value <= 0) {
+            throw new ServiceException(
+                    CoreError.INVALID_ARGUMENT, "The gateway setting %s=%d must be positive.".formatted(name, value));
+        }
+    }
+}

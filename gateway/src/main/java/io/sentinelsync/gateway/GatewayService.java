@@ -1,0 +1,253 @@
+package io.sentinelsync.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Gauge;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.feed.Feeds;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.rpc.Transports;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ObservedRequest;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.auth.TokenVerifier;
+import io.sentinelsync.gateway.sync.BucketResolver;
+import io.sentinelsync.gateway.sync.PageCache;
+import io.sentinelsync.gateway.sync.RuleSetHub;
+import io.sentinelsync.gateway.sync.SendBudget;
+import io.sentinelsync.gateway.sync.SyncEnvironment;
+import io.sentinelsync.gateway.transport.ConnectionRegistry;
+import io.sentinelsync.gateway.transport.SocketInitializer;
+import io.sentinelsync.gateway.transport.TransportContext;
+import io.sentinelsync.gateway.transport.TransportMetrics;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.storage.BucketReader;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's tablet endpoint. It follows the rule sets in metadata. Thread-safe; only start and close block. */
+public final class GatewayService implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
+
+    private final ClusterContext cluster;
+    private final GatewayThreads threads;
+    private final SyncEnvironment environment;
+    private final TransportContext transport;
+    private final IsolationDetector isolationDetector;
+    private final Map<String, RuleSetHub> hubs = new ConcurrentHashMap<>();
+    private final Channel serverChannel;
+    private final Address address;
+    private final Metadata.Subscription subscription;
+    private final Future<?> ticker;
+    private long metadataVersion = -1;
+    private boolean isIsolated;
+
+    /**
+     * Listens on the address in {@code settings}.
+     *
+     * @throws ServiceException if a key, a TLS file or the address is unusable
+     */
+    public static GatewayService start(
+            ClusterContext cluster,
+            Feeds feeds,
+            BucketReader storage,
+            SentinelClient sentinel,
+            GatewaySettings settings) {
+        var threads = new GatewayThreads(settings);
+        long maxBufferedBytes = settings.limits().maxBufferedBytes();
+        var environment = new SyncEnvironment(
+                feeds,
+                storage,
+                sentinel,
+                cluster.getMetadata()::readLatest,
+                stream -> CompletableFuture.supplyAsync(
+                        () -> BucketResolver.compileRules(stream, settings.database()), threads.backgroundExecutor),
+                System::nanoTime,
+                new SecureRandom()::nextLong,
+                settings.limits(),
+                new SendBudget(maxBufferedBytes),
+                new PageCache(maxBufferedBytes / 2));
+        try {
+            return new GatewayService(cluster, threads, environment, settings);
+        } catch (RuntimeException e) {
+            threads.close();
+            throw e;
+        }
+    }
+
+    private GatewayService(
+            ClusterContext cluster, GatewayThreads threads, SyncEnvironment environment, GatewaySettings settings) {
+        this.cluster = cluster;
+        this.threads = threads;
+        this.environment = environment;
+        transport = new TransportContext(
+                new TokenVerifier(
+                        settings, InstantSource.system(), threads.signatureExecutor, threads.backgroundExecutor),
+                hubs,
+                new ConnectionRegistry(settings.limits().maxConnections()),
+                environment.sendBudget(),
+                new TransportMetrics(cluster.getMeterRegistry()),
+                threads.encodingExecutor,
+                settings.limits());
+        isolationDetector = new IsolationDetector(cluster.getMetadata()::readLatest);
+        var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
+        serverChannel = Transports.bindServer(threads.eventLoops, settings.listen(), initializer::initializeChannel);
+        address = new Address(settings.listen().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
+        applyMetadata(cluster.getMetadata().getSnapshot());
+        subscription = cluster.getMetadata().subscribe(this::applyMetadata);
+        ticker = threads.eventLoops.scheduleWithFixedDelay(
+                this::tick, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);
+        registerGauge("ready", statistics -> statistics.ready() ? 1 : 0);
+        registerGauge("connections", GatewayStatistics::connectionCount);
+        registerGauge("pending.requests", GatewayStatistics::pendingRequestCount);
+        registerGauge("subscribed.buckets", GatewayStatistics::subscribedBucketCount);
+        registerGauge("buffered.bytes", GatewayStatistics::bufferedBytes);
+    }
+
+    /** Returns the listen address, with the actual port. */
+    public Address getAddress() {
+        return address;
+    }
+
+    /** Returns false if the node is draining or has lost its cluster. */
+    public boolean isReady() {
+        return transport.connections().isAvailable();
+    }
+
+    /**
+     * Fails readiness, refuses new sync streams and sends connected tablets to other nodes, at 10,000 per second. The
+     * result completes at most two seconds after the last one. Checkpoint requests are answered until {@link #close}.
+     */
+    public CompletableFuture<Void> drain() {
+        return transport.connections().drainStreams();
+    }
+
+    /** Returns figures that are at most about 100 ms old. */
+    public GatewayStatistics getStatistics() {
+        List<RuleSetHub.Status> statuses =
+                hubs.values().stream().map(RuleSetHub::getStatus).toList();
+        Map<String, Integer> connectionsByStream = new TreeMap<>();
+        statuses.forEach(status -> status.sessionsByStream()
+                .forEach((streamId, count) -> connectionsByStream.put(streamId.toString(), count)));
+        return new GatewayStatistics(
+                isReady(),
+                transport.connections().getStreamCount(),
+                connectionsByStream,
+                statuses.stream()
+                        .mapToInt(RuleSetHub.Status::pendingRequestCount)
+                        .sum(),
+                statuses.stream().mapToInt(RuleSetHub.Status::bucketCount).sum(),
+                environment.sendBudget().getUsedBytes(),
+                transport.metrics().getConfirmationCount(),
+                transport.metrics().getCheckpointCount(),
+                transport.metrics().getSentBytes());
+    }
+
+    /** Returns the user's sync streams and pending requests on this node, in all rule sets. */
+    public CompletableFuture<UserInspection> inspectUser(String userId) {
+        long userKey = ObservedRequest.computeUserKey(userId);
+        var result = CompletableFuture.completedFuture(new UserInspection(cluster.getNodeId(), List.of(), List.of()));
+        for (RuleSetHub hub : hubs.values()) {
+            result = result.thenCombine(hub.inspectUser(cluster.getNodeId(), userKey), UserInspection::mergeWith);
+        }
+        return result;
+    }
+
+    @Override
+    public synchronized void close() {
+        metadataVersion = Long.MAX_VALUE;
+        subscription.close();
+        ticker.cancel(false);
+        if (serverChannel.isOpen()) {
+            serverChannel.close();
+        }
+        ServiceException failure =
+                GatewayError.GATEWAY_UNAVAILABLE.createException("This node is stopping. Retry at another node.");
+        hubs.values().forEach(hub -> hub.close(failure).join());
+        hubs.clear();
+        threads.close();
+    }
+
+    private synchronized void applyMetadata(MetadataSnapshot snapshot) {
+        if (snapshot.getVersion() <= metadataVersion) {
+            return;
+        }
+        metadataVersion = snapshot.getVersion();
+        Set<String> deletedNames = new HashSet<>(hubs.keySet());
+        for (RuleSetRecord ruleSet : snapshot.list(RuleSetRecord.TABLE)) {
+            deletedNames.remove(ruleSet.name());
+            hubs.computeIfAbsent(ruleSet.name(), name -> startHub(ruleSet, snapshot))
+                    .updateRouting(snapshot);
+        }
+        for (String name : deletedNames) {
+            requireNonNull(hubs.remove(name))
+                    .close(GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
+        }
+    }
+
+    private RuleSetHub startHub(RuleSetRecord ruleSet, MetadataSnapshot snapshot) {
+        EventLoop loop = threads.eventLoops.next();
+        return RuleSetHub.start(
+                ruleSet,
+                snapshot,
+                environment,
+                GatewayThreads.createExecutor(loop, false),
+                GatewayThreads.createExecutor(loop, true));
+    }
+
+    private void tick() {
+        hubs.values().forEach(RuleSetHub::tick);
+        transport.tokenVerifier().refreshKeysIfDue();
+        if (environment.sendBudget().isExhausted()) {
+            transport.connections().closeStalledStreams();
+        }
+        if (isolationDetector.detectIsolation(isIsolationSuspected()) == isIsolated) {
+            return;
+        }
+        isIsolated = !isIsolated;
+        transport.connections().setClusterReachable(!isIsolated);
+        if (isIsolated) {
+            ServiceException failure = GatewayError.GATEWAY_UNAVAILABLE.createException(
+                    "This node cannot reach its cluster. Retry at another node.");
+            LOGGER.warn(
+                    "[{}] This node cannot reach its cluster and sends its tablets to other nodes.", failure.getCode());
+            hubs.values().forEach(hub -> hub.failRequests(failure));
+        } else {
+            LOGGER.info("This node reaches its cluster again and accepts tablets.");
+        }
+    }
+
+    private boolean isIsolationSuspected() {
+        List<NodeRecord> nodes = cluster.getMetadata().getSnapshot().list(NodeRecord.TABLE);
+        long unreachableCount = nodes.stream()
+                .filter(node -> !cluster.getLiveness().isAlive(node.id()))
+                .count();
+        return (unreachableCount > 0 && 2 * unreachableCount >= nodes.size())
+                || (!hubs.isEmpty()
+                        && hubs.values().stream()
+                                .noneMatch(hub -> hub.getStatus().hasLiveFeed()));
+    }
+
+    private void registerGauge(String name, Function<GatewayStatistics, Number> field) {
+        Gauge.builder("sentinelsync.gateway." + name, () -> field.apply(getStatistics()))
+                .register(cluster.getMeterRegistry());
+    }
+}

@@ -1,0 +1,39 @@
+package io.sentinelsync.gateway;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this node has lost its cluster. Missing heartbeats only raise a suspicion. It counts once a
+ * linearizable metadata read has not succeeded for a second, because a node that cannot read cannot admit tablets either.
+ * Time is counted in ticks, so that a pause of the process is not taken for an outage. Not thread-safe.
+ */
+final class IsolationDetector {
+    private static final int TIMEOUT_TICKS = 10;
+
+    private final Supplier<CompletableFuture<?>> metadataReader;
+    private @Nullable CompletableFuture<?> probe;
+    private int suspectedTicks;
+
+    IsolationDetector(Supplier<CompletableFuture<?>> metadataReader) {
+        this.metadataReader = metadataReader;
+    }
+
+    /** Advances by one tick and returns whether the node is isolated. */
+    boolean detectIsolation(boolean isSuspected) {
+        if (!isSuspected) {
+            probe = null;
+            suspectedTicks = 0;
+            return false;
+        }
+        if (probe == null || probe.isDone()) {
+            if (probe != null && !probe.isCompletedExceptionally()) {
+                suspectedTicks = 0;
+            }
+            probe = metadataReader.get();
+        }
+        suspectedTicks = Math.min(suspectedTicks + 1, TIMEOUT_TICKS);
+        return suspectedTicks == TIMEOUT_TICKS;
+    }
+}

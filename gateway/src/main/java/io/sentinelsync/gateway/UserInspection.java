@@ -1,0 +1,41 @@
+package io.sentinelsync.gateway;
+
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one node knows about a user. Both lists are empty if the user has nothing open there. */
+public record UserInspection(NodeId node, List<Connection> connections, List<PendingRequest> pendingRequests) {
+    UserInspection mergeWith(UserInspection other) {
+        return new UserInspection(
+                node,
+                Stream.concat(connections.stream(), other.connections.stream()).toList(),
+                Stream.concat(pendingRequests.stream(), other.pendingRequests.stream())
+                        .toList());
+    }
+
+    /**
+     * One sync stream.
+     *
+     * @param state {@code current}, or what the connection is waiting for
+     * @param checkpointId the last completed checkpoint, or 0
+     * @param checkpointAgeMillis the time since that checkpoint, or since the connect. An unaffected tablet is sent no
+     *     checkpoints, so a high age in the state {@code current} is normal
+     * @param streamCheckpointId the stream's last checkpoint as this node knows it
+     */
+    public record Connection(
+            String ruleSet,
+            @Nullable StreamId stream,
+            String clientId,
+            String transport,
+            String state,
+            long checkpointId,
+            long checkpointAgeMillis,
+            long streamCheckpointId,
+            List<String> buckets) {}
+
+    /** An unanswered checkpoint request, and the streams that have not committed it yet. */
+    public record PendingRequest(String ruleSet, long ageMillis, List<StreamId> awaitedStreams) {}
+}

@@ -1,0 +1,116 @@
+package io.sentinelsync.gateway.auth;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyOperation;
+import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import java.io.IOException;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The public keys of one JWKS URL. Requests read the cached keys; fetches run in the background. Thread-safe. */
+final class JwksCache {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JwksCache.class);
+    private static final long REFRESH_AFTER_MILLIS = Duration.ofMinutes(5).toMillis();
+    private static final long EXPIRE_AFTER_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long MIN_FETCH_INTERVAL_MILLIS = 2_000;
+    private static final int FETCH_TIMEOUT_MILLIS = 30_000;
+    private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+    private final URI url;
+    private final InstantSource clock;
+    private final Executor fetchExecutor;
+    private List<VerificationKey> keys = List.of();
+    private long fetchedAtMillis;
+    private long attemptedAtMillis;
+    private CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
+
+    JwksCache(URI url, InstantSource clock, Executor fetchExecutor) {
+        if (!"https".equals(url.getScheme()) && !"http".equals(url.getScheme())) {
+            throw new ServiceException(
+                    CoreError.INVALID_ARGUMENT,
+                    "A JWKS URL has scheme=%s; expected https or http.".formatted(url.getScheme()));
+        }
+        this.url = url;
+        this.clock = clock;
+        this.fetchExecutor = fetchExecutor;
+    }
+
+    synchronized List<VerificationKey> getKeys() {
+        return isExpired() ? List.of() : keys;
+    }
+
+    /** Returns true before the first successful fetch too. */
+    synchronized boolean isExpired() {
+        return clock.millis() - fetchedAtMillis > EXPIRE_AFTER_MILLIS;
+    }
+
+    synchronized void refreshIfDue() {
+        if (Math.abs(clock.millis() - fetchedAtMillis) > REFRESH_AFTER_MILLIS) {
+            refreshKeys();
+        }
+    }
+
+    /** Starts a fetch unless one is running or ran recently. The result completes normally when that fetch ends. */
+    synchronized CompletableFuture<Void> refreshKeys() {
+        if (fetch.isDone() && Math.abs(clock.millis() - attemptedAtMillis) >= MIN_FETCH_INTERVAL_MILLIS) {
+            attemptedAtMillis = clock.millis();
+            fetch = CompletableFuture.runAsync(this::fetchKeys, fetchExecutor);
+        }
+        return fetch;
+    }
+
+    private void fetchKeys() {
+        try {
+            String json = new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_RESPONSE_BYTES)
+                    .retrieveResource(url.toURL())
+                    .getContent();
+            List<VerificationKey> fetchedKeys = selectSignatureKeys(JWKSet.parse(json));
+            synchronized (this) {
+                keys = fetchedKeys;
+                fetchedAtMillis = clock.millis();
+            }
+        } catch (IOException | ParseException | RuntimeException e) {
+            // The URL's path and query can hold a secret, and some exceptions repeat the URL.
+            LOGGER.warn(
+                    "[{}] Cannot fetch the JWKS of host={}: {}. Its previous keys stay valid for an hour after their fetch.",
+                    GatewayError.JWKS_UNAVAILABLE,
+                    url.getHost(),
+                    e.toString().replace(url.toString(), "(URL)"));
+        }
+    }
+
+    private List<VerificationKey> selectSignatureKeys(JWKSet keySet) {
+        List<VerificationKey> selected = new ArrayList<>();
+        // The public set has no symmetric keys, with which any reader of the URL could sign.
+        for (JWK key : keySet.toPublicJWKSet().getKeys()) {
+            if ((key.getKeyUse() == null || key.getKeyUse().equals(KeyUse.SIGNATURE))
+                    && (key.getKeyOperations() == null || key.getKeyOperations().contains(KeyOperation.VERIFY))) {
+                try {
+                    selected.add(VerificationKey.fromJwk(key));
+                } catch (JOSEException | GeneralSecurityException e) {
+                    LOGGER.warn(
+                            "Ignoring kid={} in the JWKS of host={}: {}",
+                            key.getKeyID(),
+                            url.getHost(),
+                            e.getMessage());
+                }
+            }
+        }
+        return selected;
+    }
+}

@@ -1,0 +1,169 @@
+package io.sentinelsync.gateway.auth;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Comparators;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.GatewaySettings;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies tablets' JWTs against inline keys and JWKS URLs. Thread-safe. */
+public final class TokenVerifier {
+    private static final Pattern AUTHORIZATION = Pattern.compile("(?i:Token|Bearer) +(\\S+)");
+    private static final int MAX_AUTHORIZATION_LENGTH = 32 * 1024;
+    private static final long CLOCK_TOLERANCE_MILLIS = 60_000;
+    private static final long KEY_FETCH_WAIT_MILLIS = 3_000;
+
+    private final List<VerificationKey> inlineKeys;
+    private final List<JwksCache> caches;
+    private final Duration maxLifetime;
+    private final InstantSource clock;
+    private final Executor signatureExecutor;
+
+    /**
+     * Parses the inline keys and starts the first fetch of each JWKS URL.
+     *
+     * @param signatureExecutor runs public-key verification, which is too slow for an event loop
+     * @param fetchExecutor runs blocking HTTP requests, at most one per URL at a time
+     */
+    public TokenVerifier(
+            GatewaySettings settings, InstantSource clock, Executor signatureExecutor, Executor fetchExecutor) {
+        this.inlineKeys = settings.inlineKeys().stream()
+                .flatMap(json -> VerificationKey.parseInlineKeys(json).stream())
+                .toList();
+        this.caches = settings.jwksUrls().stream()
+                .map(url -> new JwksCache(url, clock, fetchExecutor))
+                .toList();
+        this.maxLifetime = settings.limits().maxTokenLifetime();
+        this.clock = clock;
+        this.signatureExecutor = signatureExecutor;
+        refreshKeysIfDue();
+    }
+
+    /** Must be called periodically. Does not block. */
+    public void refreshKeysIfDue() {
+        caches.forEach(JwksCache::refreshIfDue);
+    }
+
+    /** Verifies an Authorization value, except its audience. The result fails with a {@link GatewayError}. */
+    public CompletableFuture<AuthenticatedUser> verifyAuthorization(@Nullable String authorization) {
+        try {
+            SignedJWT token = parseToken(authorization);
+            if (JWSAlgorithm.Family.HMAC_SHA.contains(token.getHeader().getAlgorithm())) {
+                return CompletableFuture.completedFuture(verifyToken(token));
+            }
+            return fetchMissingKey(token.getHeader()).thenApplyAsync(ignored -> verifyToken(token), signatureExecutor);
+        } catch (ServiceException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static SignedJWT parseToken(@Nullable String authorization) {
+        String value = Strings.nullToEmpty(authorization);
+        if (value.length() > MAX_AUTHORIZATION_LENGTH) {
+            throw GatewayError.TOKEN_INVALID.createException(
+                    "The token exceeds %d characters.".formatted(MAX_AUTHORIZATION_LENGTH));
+        }
+        Matcher matcher = AUTHORIZATION.matcher(value);
+        if (!matcher.matches()) {
+            throw GatewayError.TOKEN_MISSING.createException(
+                    "Expected the authorization \"Token <jwt>\" or \"Bearer <jwt>\".");
+        }
+        try {
+            return SignedJWT.parse(matcher.group(1));
+        } catch (ParseException | RuntimeException e) {
+            throw GatewayError.TOKEN_INVALID.createException("The token is not a signed JWT: " + e.getMessage());
+        }
+    }
+
+    private CompletableFuture<Void> fetchMissingKey(JWSHeader header) {
+        if (!selectKeys(header).isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(
+                        caches.stream().map(JwksCache::refreshKeys).toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, KEY_FETCH_WAIT_MILLIS, MILLISECONDS);
+    }
+
+    /** Returns the keys for the header's algorithm among those with its ID or, if there are none, with no ID. */
+    private List<VerificationKey> selectKeys(JWSHeader header) {
+        List<VerificationKey> keys = new ArrayList<>(inlineKeys);
+        caches.forEach(cache -> keys.addAll(cache.getKeys()));
+        boolean isKnownKeyId = keys.stream().anyMatch(key -> Objects.equals(key.keyId(), header.getKeyID()));
+        String keyId = isKnownKeyId ? header.getKeyID() : null;
+        keys.removeIf(
+                key -> !Objects.equals(key.keyId(), keyId) || !key.algorithms().contains(header.getAlgorithm()));
+        return keys;
+    }
+
+    private AuthenticatedUser verifyToken(SignedJWT token) {
+        JWSHeader header = token.getHeader();
+        List<VerificationKey> keys = selectKeys(header);
+        if (keys.isEmpty()) {
+            String message =
+                    "No key matches the token's kid=%s and alg=%s.".formatted(header.getKeyID(), header.getAlgorithm());
+            throw caches.stream().anyMatch(JwksCache::isExpired)
+                    ? GatewayError.JWKS_UNAVAILABLE.createException(message + " A JWKS URL could not be fetched.")
+                    : GatewayError.TOKEN_INVALID.createException(message);
+        }
+        if (keys.stream().noneMatch(key -> key.hasSigned(token))) {
+            if (keys.get(0).keyId() == null) {
+                // A key without an ID matches every token, so a rotation shows only as a failed signature.
+                caches.forEach(JwksCache::refreshKeys);
+            }
+            throw GatewayError.TOKEN_SIGNATURE_INVALID.createException("The token's signature is invalid.");
+        }
+        try {
+            return checkClaims(token.getJWTClaimsSet(), token.getPayload().toString());
+        } catch (ParseException e) {
+            throw GatewayError.TOKEN_INVALID.createException("The token has an invalid claim: " + e.getMessage());
+        }
+    }
+
+    private AuthenticatedUser checkClaims(JWTClaimsSet claims, String claimsJson) throws ParseException {
+        for (String name : List.of("sub", "iat", "exp", "aud")) {
+            if (claims.getClaim(name) == null || "".equals(claims.getClaim(name))) {
+                throw GatewayError.TOKEN_INVALID.createException(
+                        "The token lacks the required claim \"%s\".".formatted(name));
+            }
+        }
+        // Throws unless the claim is absent or an object.
+        claims.getJSONObjectClaim("parameters");
+        Instant now = clock.instant();
+        Instant expiresAt = claims.getExpirationTime().toInstant();
+        if (expiresAt.plusMillis(CLOCK_TOLERANCE_MILLIS).isBefore(now)) {
+            throw GatewayError.TOKEN_EXPIRED.createException("The token expired at exp=%s.".formatted(expiresAt));
+        }
+        if (claims.getNotBeforeTime() != null
+                && claims.getNotBeforeTime().toInstant().isAfter(now.plusMillis(CLOCK_TOLERANCE_MILLIS))) {
+            throw GatewayError.TOKEN_INVALID.createException("The token is not valid before nbf=%s."
+                    .formatted(claims.getNotBeforeTime().toInstant()));
+        }
+        // An iat in the future must not extend the time for which a token is usable.
+        Instant issuedAt = Comparators.min(claims.getIssueTime().toInstant(), now.plusMillis(CLOCK_TOLERANCE_MILLIS));
+        Duration lifetime = Duration.between(issuedAt, expiresAt);
+        if (lifetime.compareTo(maxLifetime) > 0) {
+            throw GatewayError.TOKEN_LIFETIME_TOO_LONG.createException(
+                    "The token's lifetime of %d s exceeds maxTokenLifetime=%d s."
+                            .formatted(lifetime.toSeconds(), maxLifetime.toSeconds()));
+        }
+        return new AuthenticatedUser(claims.getSubject(), claims.getAudience(), expiresAt.toEpochMilli(), claimsJson);
+    }
+}

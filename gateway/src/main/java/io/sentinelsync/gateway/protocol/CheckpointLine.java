@@ -1,0 +1,83 @@
+package io.sentinelsync.gateway.protocol;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rules.ResolvedStream;
+import io.sentinelsync.rules.SubscriptionReason;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Announces a checkpoint, in full or as a difference from the previous announcement. Its write checkpoint is always its
+ * own ID, which is why the service stores nothing per client.
+ *
+ * @param buckets all buckets, or the new and changed ones in a difference
+ * @param streams null in a difference
+ */
+public record CheckpointLine(
+        long checkpointId,
+        List<Bucket> buckets,
+        List<String> removedBuckets,
+        @Nullable List<ResolvedStream> streams) implements SyncLine {
+    /** A bucket at the checkpoint, under the name that tablets see. */
+    public record Bucket(String name, int checksum, int count, int priority, List<SubscriptionReason> reasons) {}
+
+    @Override
+    public int estimateSize() {
+        return 160 + 160 * buckets.size() + 64 * removedBuckets.size();
+    }
+
+    @Override
+    public Bytes encode(Encoding encoding) {
+        return encoding.encodeLine(streams == null ? "checkpoint_diff" : "checkpoint", estimateSize(), this::writeTo);
+    }
+
+    private void writeTo(DocumentWriter writer) throws IOException {
+        writer.startObject();
+        writer.writeName("last_op_id").writeId(checkpointId);
+        writer.writeName("write_checkpoint").writeId(checkpointId);
+        writer.writeName(streams == null ? "updated_buckets" : "buckets").startArray();
+        for (Bucket bucket : buckets) {
+            writeBucket(bucket, writer);
+        }
+        writer.endArray();
+        if (streams == null) {
+            writer.writeName("removed_buckets").startArray();
+            for (String name : removedBuckets) {
+                writer.writeString(name);
+            }
+        } else {
+            writer.writeName("streams").startArray();
+            for (ResolvedStream stream : streams) {
+                writeStream(stream, writer);
+            }
+        }
+        writer.endArray();
+        writer.endObject();
+    }
+
+    private static void writeBucket(Bucket bucket, DocumentWriter writer) throws IOException {
+        writer.startObject();
+        writer.writeName("bucket").writeString(bucket.name());
+        writer.writeName("checksum").writeInt(bucket.checksum());
+        writer.writeName("count").writeInt(bucket.count());
+        writer.writeName("priority").writeInt(bucket.priority());
+        writer.writeName("subscriptions").startArray();
+        for (SubscriptionReason reason : bucket.reasons()) {
+            writer.startObject();
+            writer.writeName(reason.isDefault() ? "default" : "sub").writeInt(reason.index());
+            writer.endObject();
+        }
+        writer.endArray();
+        writer.endObject();
+    }
+
+    private static void writeStream(ResolvedStream stream, DocumentWriter writer) throws IOException {
+        writer.startObject();
+        writer.writeName("name").writeString(stream.name());
+        writer.writeName("is_default").writeBoolean(stream.isDefault());
+        writer.writeName("errors").startArray();
+        writer.endArray();
+        writer.endObject();
+    }
+}

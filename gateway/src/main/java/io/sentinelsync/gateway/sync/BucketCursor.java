@@ -1,0 +1,96 @@
+package io.sentinelsync.gateway.sync;
+
+import com.google.common.primitives.Ints;
+import io.sentinelsync.gateway.protocol.CheckpointLine;
+import io.sentinelsync.gateway.protocol.DataLine;
+import io.sentinelsync.rules.ResolvedBucket;
+import io.sentinelsync.rules.SubscriptionReason;
+import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.BucketSummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One tablet's position in one bucket, and what the last checkpoint line told it about the bucket. */
+final class BucketCursor {
+    private BucketState bucket;
+    private int priority;
+    private List<SubscriptionReason> reasons = List.of();
+    private long afterOpId;
+    /** Set between the pages of a storage download, which only storage can continue. */
+    private @Nullable BucketRange nextRange;
+
+    private boolean isAnnounced;
+    private int announcedChecksum;
+    private long announcedLastOpId;
+
+    BucketCursor(BucketState bucket, long afterOpId) {
+        this.bucket = bucket;
+        this.afterOpId = afterOpId;
+    }
+
+    BucketState getBucket() {
+        return bucket;
+    }
+
+    String getClientName() {
+        return bucket.getClientName();
+    }
+
+    int getPriority() {
+        return priority;
+    }
+
+    long getAfterOpId() {
+        return afterOpId;
+    }
+
+    long getAnnouncedLastOpId() {
+        return announcedLastOpId;
+    }
+
+    boolean isFullDownload() {
+        return afterOpId == 0;
+    }
+
+    BucketRange getRange() {
+        return nextRange != null ? nextRange : new BucketRange(bucket.getName(), afterOpId);
+    }
+
+    void updateResolution(BucketState currentBucket, ResolvedBucket resolved) {
+        isAnnounced &= priority == resolved.priority() && reasons.equals(resolved.reasons());
+        bucket = currentBucket;
+        priority = resolved.priority();
+        reasons = List.copyOf(resolved.reasons());
+    }
+
+    boolean differsFromAnnouncement(BucketSummary summary) {
+        return !isAnnounced || summary.lastOpId() != announcedLastOpId || summary.checksum() != announcedChecksum;
+    }
+
+    CheckpointLine.Bucket announceSummary(BucketSummary summary) {
+        isAnnounced = true;
+        announcedChecksum = summary.checksum();
+        announcedLastOpId = summary.lastOpId();
+        return new CheckpointLine.Bucket(
+                getClientName(), summary.checksum(), Ints.saturatedCast(summary.count()), priority, reasons);
+    }
+
+    boolean hasUnsentOperations() {
+        return nextRange != null || afterOpId < announcedLastOpId;
+    }
+
+    /** Returns all unsent operations of the announced checkpoint, or null if they must be read from storage. */
+    @Nullable
+    DataLine findUnsentLine() {
+        return nextRange == null ? bucket.findLine(afterOpId, announcedLastOpId) : null;
+    }
+
+    void continueAt(BucketRange range) {
+        nextRange = range;
+    }
+
+    void completeThrough(long checkpointId) {
+        afterOpId = checkpointId;
+        nextRange = null;
+    }
+}

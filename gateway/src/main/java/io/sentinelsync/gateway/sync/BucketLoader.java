@@ -1,0 +1,113 @@
+package io.sentinelsync.gateway.sync;
+
+import com.google.common.collect.Lists;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.storage.BucketSummary;
+import io.sentinelsync.storage.ReadPoint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads newly subscribed buckets from storage, in batches. Its concurrency limit also paces the recovery from a feed gap. */
+final class BucketLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BucketLoader.class);
+    private static final int MAX_BATCH_SIZE = 512;
+    private static final int MAX_ACTIVE_BUCKETS = 8192;
+
+    private record Batch(ReadPoint point, List<BucketState> buckets) {}
+
+    private final BucketReader storage;
+    private final SessionScheduler scheduler;
+    private final Queue<Batch> waitingBatches = new ArrayDeque<>();
+    private final List<Batch> failedBatches = new ArrayList<>();
+    private int activeBucketCount;
+    private boolean isFailing;
+
+    BucketLoader(BucketReader storage, SessionScheduler scheduler) {
+        this.storage = storage;
+        this.scheduler = scheduler;
+    }
+
+    /** Discards the content of {@code buckets} and reads them at {@code point}, the feed's current position. */
+    void loadBuckets(ReadPoint point, List<BucketState> buckets) {
+        buckets.forEach(bucket -> bucket.resetTo(point));
+        Lists.partition(buckets, MAX_BATCH_SIZE).forEach(part -> waitingBatches.add(new Batch(point, part)));
+        startBatches();
+    }
+
+    /** Returns the buckets whose read failed since the last call. */
+    Set<BucketState> takeFailedBuckets() {
+        Set<BucketState> buckets = new LinkedHashSet<>();
+        failedBatches.forEach(batch -> buckets.addAll(selectUnloaded(batch)));
+        failedBatches.clear();
+        return buckets;
+    }
+
+    private static List<BucketState> selectUnloaded(Batch batch) {
+        return batch.buckets().stream()
+                .filter(bucket -> bucket.needsLoad(batch.point()))
+                .toList();
+    }
+
+    private void startBatches() {
+        while (activeBucketCount < MAX_ACTIVE_BUCKETS && !waitingBatches.isEmpty()) {
+            Batch waiting = waitingBatches.remove();
+            List<BucketState> buckets = selectUnloaded(waiting);
+            if (!buckets.isEmpty()) {
+                readBatch(new Batch(waiting.point(), buckets));
+            }
+        }
+    }
+
+    private void readBatch(Batch batch) {
+        activeBucketCount += batch.buckets().size();
+        List<String> names = batch.buckets().stream().map(BucketState::getName).toList();
+        var summaries = storage.readSummaries(batch.point(), names);
+        var rows = LookupRows.readBuckets(
+                storage, batch.point(), names.stream().filter(Buckets::isLookup).toList());
+        CompletableFuture.allOf(summaries, rows)
+                .whenCompleteAsync(
+                        (ignored, failure) -> {
+                            activeBucketCount -= batch.buckets().size();
+                            if (failure == null) {
+                                completeBatch(batch, summaries.join(), rows.join());
+                            } else {
+                                recordFailure(batch, ServiceException.from(failure));
+                            }
+                            startBatches();
+                        },
+                        scheduler);
+    }
+
+    private void completeBatch(Batch batch, List<BucketSummary> summaries, Map<String, LookupRows> rows) {
+        isFailing = false;
+        for (int index = 0; index < summaries.size(); index++) {
+            BucketState bucket = batch.buckets().get(index);
+            if (bucket.needsLoad(batch.point())) {
+                bucket.completeLoad(summaries.get(index), rows.get(bucket.getName()));
+                scheduler.scheduleSessions(bucket.getSubscribers());
+            }
+        }
+    }
+
+    private void recordFailure(Batch batch, ServiceException failure) {
+        failedBatches.add(batch);
+        if (!isFailing) {
+            LOGGER.warn(
+                    "[{}] Cannot read buckets at {}; their tablets wait while the read is retried: {}",
+                    failure.getCode(),
+                    batch.point(),
+                    failure.getMessage());
+        }
+        isFailing = true;
+    }
+}

@@ -1,0 +1,17 @@
+package io.sentinelsync.gateway.sync;
+
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.rules.BucketResolution;
+import io.sentinelsync.rules.LookupSource;
+import io.sentinelsync.rules.RequestContext;
+import io.sentinelsync.rules.SyncRules;
+
+/** The part of {@link SyncRules} that a gateway uses. */
+@FunctionalInterface
+public interface BucketResolver {
+    BucketResolution resolveBuckets(RequestContext request, LookupSource lookups);
+
+    static BucketResolver compileRules(StreamRecord stream, String database) {
+        return SyncRules.compile(stream.rulesText(), stream.ruleSet(), database)::resolveBuckets;
+    }
+}

@@ -1,0 +1,163 @@
+package io.sentinelsync.gateway.sync;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.gateway.protocol.CheckpointLine;
+import io.sentinelsync.gateway.protocol.StreamRequest;
+import io.sentinelsync.rules.BucketResolution;
+import io.sentinelsync.rules.RequestContext;
+import io.sentinelsync.rules.ResolvedBucket;
+import io.sentinelsync.rules.ResolvedStream;
+import io.sentinelsync.storage.BucketSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One session's bucket set: as resolved from its rules and lookups, and as last announced to the tablet. */
+final class BucketSelection {
+    private final RequestContext context;
+    /** Empty after the first announcement, on which the tablet deletes every bucket that is not listed. */
+    private Map<String, Long> reportedPositions;
+
+    private List<BucketState> lookups = List.of();
+    private List<BucketCursor> cursors = List.of();
+    private List<ResolvedStream> streams = List.of();
+    /** Null while the resolution is incomplete. */
+    private @Nullable StreamView resolvedView;
+
+    private long resolvedCheckpointId;
+    private List<BucketCursor> announcedCursors = List.of();
+    private @Nullable StreamId announcedStreamId;
+    private boolean isResolutionAnnounced;
+
+    BucketSelection(StreamRequest request) {
+        context = request.context();
+        reportedPositions = request.positions();
+    }
+
+    List<BucketState> getLookups() {
+        return lookups;
+    }
+
+    /** Returns the resolved buckets in download order. */
+    List<BucketCursor> getCursors() {
+        return cursors;
+    }
+
+    /** Returns whether resolving at {@code checkpointId} would give the current result. */
+    boolean isResolvedAt(StreamView view, long checkpointId) {
+        if (resolvedView != view) {
+            return false;
+        }
+        for (BucketState lookup : lookups) {
+            BucketSummary summary = lookup.findSummary(checkpointId);
+            if (summary == null || summary.lastOpId() > resolvedCheckpointId) {
+                return checkpointId == resolvedCheckpointId;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Resolves the buckets at {@code checkpointId} and updates the subscriptions of {@code session}.
+     *
+     * @param rowSource gives a lookup's rows at that checkpoint, or null if they are not available
+     * @return false if some rows were not available; the previous data buckets then stay subscribed
+     */
+    boolean resolveBuckets(Session session, StreamView view, long checkpointId, RowSource rowSource) {
+        Set<BucketState> previousBuckets = collectSubscribedBuckets();
+        Set<BucketState> consultedLookups = new LinkedHashSet<>();
+        resolvedView = null;
+        try {
+            BucketResolution resolution = view.getResolver().resolveBuckets(context, name -> {
+                BucketState lookup = view.acquireBucket(name, session);
+                consultedLookups.add(lookup);
+                LookupRows rows = rowSource.findRows(lookup);
+                return rows == null ? null : rows.getData(name);
+            });
+            if (resolution.isComplete()) {
+                cursors = createCursors(session, view, resolution.buckets());
+                streams = resolution.streams();
+                resolvedView = view;
+                resolvedCheckpointId = checkpointId;
+                isResolutionAnnounced = false;
+            }
+            return resolution.isComplete();
+        } finally {
+            lookups = List.copyOf(consultedLookups);
+            Sets.difference(previousBuckets, collectSubscribedBuckets())
+                    .forEach(bucket -> bucket.getView().releaseBucket(bucket, session));
+        }
+    }
+
+    interface RowSource {
+        @Nullable
+        LookupRows findRows(BucketState lookup);
+    }
+
+    /**
+     * Returns the line that announces a checkpoint, or null if nothing changed and {@code isRequired} is false.
+     *
+     * @param summaries one for each of {@link #getCursors}
+     */
+    @Nullable
+    CheckpointLine announceCheckpoint(
+            StreamId streamId, long checkpointId, List<BucketSummary> summaries, boolean isRequired) {
+        boolean isFull = !streamId.equals(announcedStreamId);
+        List<CheckpointLine.Bucket> updatedBuckets = new ArrayList<>(2);
+        for (int index = 0; index < cursors.size(); index++) {
+            if (isFull || cursors.get(index).differsFromAnnouncement(summaries.get(index))) {
+                updatedBuckets.add(cursors.get(index).announceSummary(summaries.get(index)));
+            }
+        }
+        List<String> removedBuckets = isResolutionAnnounced ? List.of() : listRemovedBuckets();
+        announcedCursors = cursors;
+        announcedStreamId = streamId;
+        isResolutionAnnounced = true;
+        reportedPositions = Map.of();
+        if (!isFull && !isRequired && updatedBuckets.isEmpty() && removedBuckets.isEmpty()) {
+            return null;
+        }
+        return new CheckpointLine(checkpointId, updatedBuckets, removedBuckets, isFull ? streams : null);
+    }
+
+    void releaseBuckets(Session session) {
+        collectSubscribedBuckets().forEach(bucket -> bucket.getView().releaseBucket(bucket, session));
+    }
+
+    private List<String> listRemovedBuckets() {
+        Set<BucketCursor> retained = new HashSet<>(cursors);
+        return announcedCursors.stream()
+                .filter(cursor -> !retained.contains(cursor))
+                .map(BucketCursor::getClientName)
+                .toList();
+    }
+
+    private List<BucketCursor> createCursors(Session session, StreamView view, List<ResolvedBucket> resolvedBuckets) {
+        Map<String, BucketCursor> announcedByName = Maps.uniqueIndex(announcedCursors, BucketCursor::getClientName);
+        List<BucketCursor> created = new ArrayList<>(resolvedBuckets.size());
+        for (ResolvedBucket resolved : resolvedBuckets) {
+            BucketState bucket = view.acquireBucket(resolved.name(), session);
+            BucketCursor cursor = announcedByName.get(bucket.getClientName());
+            if (cursor == null) {
+                cursor = new BucketCursor(bucket, reportedPositions.getOrDefault(bucket.getClientName(), 0L));
+            }
+            cursor.updateResolution(bucket, resolved);
+            created.add(cursor);
+        }
+        created.sort(Comparator.comparingInt(BucketCursor::getPriority));
+        return created;
+    }
+
+    private Set<BucketState> collectSubscribedBuckets() {
+        Set<BucketState> buckets = new LinkedHashSet<>(lookups);
+        cursors.forEach(cursor -> buckets.add(cursor.getBucket()));
+        return buckets;
+    }
+}

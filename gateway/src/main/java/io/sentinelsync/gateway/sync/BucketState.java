@@ -1,0 +1,199 @@
+package io.sentinelsync.gateway.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Operation;
+import io.sentinelsync.gateway.protocol.DataLine;
+import io.sentinelsync.storage.BucketSummary;
+import io.sentinelsync.storage.ReadPoint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a gateway knows about one subscribed bucket without asking storage: its summary, its most recent operations and,
+ * for a lookup bucket, its rows. A {@code find} method returns null if the answer needs an evicted operation.
+ *
+ * <p>The feed supplies the operations after the subscription's position, and one storage read at exactly that position
+ * supplies the rest. Operations that arrive before the read returns are therefore neither lost nor counted twice.
+ */
+final class BucketState {
+    /** Larger differences are read from storage in pages. */
+    private static final int MAX_LINE_BYTES = 1 << 20;
+
+    private final StreamView view;
+    private final String name;
+    private final String clientName;
+    private final Set<Session> subscribers = new LinkedHashSet<>(2);
+    private @Nullable ReadPoint subscriptionPoint;
+    private boolean isLoaded;
+    private int checksum;
+    private long count;
+    /** The ID of the last operation that precedes {@code recentOperations}. */
+    private long baseOpId;
+    /** A lookup bucket's rows through {@code baseOpId}. */
+    private @Nullable LookupRows baseRows;
+
+    private @Nullable ArrayDeque<Operation> recentOperations;
+    private @Nullable DataLine lastLine;
+
+    BucketState(StreamView view, String name) {
+        this.view = view;
+        this.name = name;
+        this.clientName = Buckets.isLookup(name) ? name : view.getStreamId() + "#" + name;
+    }
+
+    StreamView getView() {
+        return view;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    String getClientName() {
+        return clientName;
+    }
+
+    Set<Session> getSubscribers() {
+        return subscribers;
+    }
+
+    boolean isLoaded() {
+        return isLoaded;
+    }
+
+    boolean isAcknowledged() {
+        return subscriptionPoint != null;
+    }
+
+    /** Returns whether the bucket still needs the storage read at {@code point}. */
+    boolean needsLoad(ReadPoint point) {
+        return !isLoaded && point.equals(subscriptionPoint);
+    }
+
+    /** Discards all content. The feed delivers every operation after {@code point}. */
+    void resetTo(ReadPoint point) {
+        subscriptionPoint = point;
+        isLoaded = false;
+        checksum = 0;
+        count = 0;
+        baseOpId = 0;
+        baseRows = Buckets.isLookup(name) ? new LookupRows(false) : null;
+        recentOperations = null;
+        lastLine = null;
+    }
+
+    void cancelLoad() {
+        subscriptionPoint = null;
+    }
+
+    void completeLoad(BucketSummary summary, @Nullable LookupRows rows) {
+        checksum += summary.checksum();
+        count += summary.count();
+        baseOpId = Math.max(baseOpId, summary.lastOpId());
+        if (baseRows != null) {
+            baseRows.mergeOlder(requireNonNull(rows));
+        }
+        isLoaded = true;
+    }
+
+    void appendOperation(Operation operation) {
+        if (recentOperations == null) {
+            recentOperations = new ArrayDeque<>(2);
+        }
+        recentOperations.add(operation);
+        checksum += operation.checksum();
+        count++;
+    }
+
+    Operation getOldestOperation() {
+        return requireNonNull(recentOperations).element();
+    }
+
+    void evictOldestOperation() {
+        Operation operation = requireNonNull(recentOperations).remove();
+        baseOpId = operation.opId();
+        if (baseRows != null) {
+            baseRows.applyOperation(operation);
+        }
+        if (recentOperations.isEmpty()) {
+            recentOperations = null;
+            lastLine = null;
+        }
+    }
+
+    @Nullable
+    BucketSummary findSummary(long checkpointId) {
+        if (!isLoaded || checkpointId < baseOpId) {
+            return null;
+        }
+        int publishedChecksum = checksum;
+        long publishedCount = count;
+        for (Iterator<Operation> iterator = iterateNewestFirst(); iterator.hasNext(); ) {
+            Operation operation = iterator.next();
+            if (operation.opId() <= checkpointId) {
+                return new BucketSummary(publishedChecksum, publishedCount, operation.opId());
+            }
+            publishedChecksum -= operation.checksum();
+            publishedCount--;
+        }
+        return new BucketSummary(publishedChecksum, publishedCount, baseOpId);
+    }
+
+    @Nullable
+    LookupRows findRows(long checkpointId) {
+        if (!isLoaded || checkpointId < baseOpId) {
+            return null;
+        }
+
+        var rows = new LookupRows(false);
+        rows.mergeOlder(requireNonNull(baseRows));
+        if (recentOperations != null) {
+            recentOperations.stream()
+                    .takeWhile(operation -> operation.opId() <= checkpointId)
+                    .forEach(rows::applyOperation);
+        }
+        return rows;
+    }
+
+    /** Returns the operations above {@code afterOpId} through {@code lastOpId}, which is the ID of one of them. */
+    @Nullable
+    DataLine findLine(long afterOpId, long lastOpId) {
+        if (!isLoaded || afterOpId < baseOpId) {
+            return null;
+        }
+        if (lastLine != null && lastLine.coversExactly(afterOpId, lastOpId)) {
+            return lastLine;
+        }
+        List<Operation> operations = new ArrayList<>(2);
+        long previousOpId = baseOpId;
+        for (Iterator<Operation> iterator = iterateNewestFirst(); iterator.hasNext(); ) {
+            Operation operation = iterator.next();
+            if (operation.opId() <= afterOpId) {
+                previousOpId = operation.opId();
+                break;
+            }
+            if (operation.opId() <= lastOpId) {
+                operations.add(operation);
+            }
+        }
+        Collections.reverse(operations);
+        var line = new DataLine(clientName, previousOpId, false, operations);
+        if (line.estimateSize() > MAX_LINE_BYTES) {
+            return null;
+        }
+        lastLine = line;
+        return line;
+    }
+
+    private Iterator<Operation> iterateNewestFirst() {
+        return recentOperations == null ? Collections.emptyIterator() : recentOperations.descendingIterator();
+    }
+}

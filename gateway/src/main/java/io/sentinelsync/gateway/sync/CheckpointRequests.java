@@ -1,0 +1,197 @@
+package io.sentinelsync.gateway.sync;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Range;
+import io.sentinelsync.core.ObservedRequest;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.StreamState;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.UserInspection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The unanswered checkpoint requests of one rule set.
+ *
+ * <p>The answer is the ID of a bump that carried the request's nonce (I1). It is given once every stream that may serve
+ * the user has committed the nonce at that ID or later, or is sealed below it. Each of those streams then lists the
+ * user key in its feed, which makes the gateway that holds the tablet's connection complete a checkpoint that high.
+ */
+final class CheckpointRequests {
+    private static final long FIRST_RESEND_NANOS = MILLISECONDS.toNanos(500);
+    private static final long RESEND_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+    private static final class PendingRequest {
+        final long userKey;
+        final long nonce;
+        final long createdAtNanos;
+        final CompletableFuture<Long> answer;
+        /** The first and last ID at which each stream committed the nonce. A resent nonce is in several bumps. */
+        final Map<StreamId, Range<Long>> observedIds = new HashMap<>(4);
+
+        long resendAtNanos;
+
+        PendingRequest(long userKey, long nonce, long nowNanos, CompletableFuture<Long> answer) {
+            this.userKey = userKey;
+            this.nonce = nonce;
+            this.createdAtNanos = nowNanos;
+            this.answer = answer;
+            this.resendAtNanos = nowNanos + FIRST_RESEND_NANOS;
+        }
+    }
+
+    private final SyncEnvironment environment;
+    private final StreamRouter router;
+    private final Map<Long, PendingRequest> requestsByNonce = new LinkedHashMap<>();
+
+    CheckpointRequests(SyncEnvironment environment, StreamRouter router) {
+        this.environment = environment;
+        this.router = router;
+    }
+
+    int getPendingCount() {
+        return requestsByNonce.size();
+    }
+
+    void addRequest(long userKey, CompletableFuture<Long> answer) {
+        if (requestsByNonce.size() >= environment.limits().maxPendingRequests()) {
+            throw GatewayError.LIMIT_EXCEEDED.createException(
+                    "The node has maxPendingRequests=%d unanswered checkpoint requests."
+                            .formatted(requestsByNonce.size()));
+        }
+        var request = new PendingRequest(
+                userKey,
+                environment.nonceSource().getAsLong(),
+                environment.nanoClock().getAsLong(),
+                answer);
+        if (!completeIfDecided(request)) {
+            requestsByNonce.put(request.nonce, request);
+            sendRequest(request);
+        }
+    }
+
+    void observeRequest(StreamId streamId, ObservedRequest observed) {
+        PendingRequest request = requestsByNonce.get(observed.nonce());
+        if (request != null && request.userKey == observed.userKey()) {
+            request.observedIds.merge(streamId, Range.singleton(observed.checkpointId()), Range::span);
+            if (completeIfDecided(request)) {
+                requestsByNonce.remove(request.nonce);
+            }
+        }
+    }
+
+    /** Decides again after a change of the routing or of a stream's state. */
+    void reevaluateRequests() {
+        requestsByNonce.values().removeIf(this::completeIfDecided);
+    }
+
+    void resendRequests() {
+        requestsByNonce.values().forEach(this::sendRequest);
+    }
+
+    void failRequests(ServiceException failure) {
+        requestsByNonce.values().forEach(request -> request.answer.completeExceptionally(failure));
+        requestsByNonce.clear();
+    }
+
+    void onTick(long nowNanos) {
+        Duration timeout = environment.limits().checkpointRequestTimeout();
+        for (Iterator<PendingRequest> iterator = requestsByNonce.values().iterator(); iterator.hasNext(); ) {
+            PendingRequest request = iterator.next();
+            if (nowNanos - request.createdAtNanos >= timeout.toNanos()) {
+                iterator.remove();
+                request.answer.completeExceptionally(GatewayError.CHECKPOINT_REQUEST_TIMEOUT.createException(
+                        "streams=%s did not commit the checkpoint request within %d ms. The edit stays unconfirmed; retry the request."
+                                .formatted(listAwaitedStreams(request), timeout.toMillis())));
+            } else if (nowNanos - request.resendAtNanos >= 0) {
+                request.resendAtNanos = nowNanos + RESEND_INTERVAL_NANOS;
+                sendRequest(request);
+            }
+        }
+    }
+
+    List<UserInspection.PendingRequest> inspectUser(long userKey, long nowNanos) {
+        return requestsByNonce.values().stream()
+                .filter(request -> request.userKey == userKey)
+                .map(request -> new UserInspection.PendingRequest(
+                        router.getRouting().name(),
+                        NANOSECONDS.toMillis(nowNanos - request.createdAtNanos),
+                        listAwaitedStreams(request)))
+                .toList();
+    }
+
+    private void sendRequest(PendingRequest request) {
+        environment.sentinel().requestCheckpoint(router.getRouting().name(), request.userKey, request.nonce);
+    }
+
+    private boolean completeIfDecided(PendingRequest request) {
+        List<StreamId> awaitedStreams = listAwaitedStreams(request);
+        if (awaitedStreams.isEmpty()) {
+            request.answer.complete(computeAnswer(request));
+            return true;
+        }
+        for (StreamId streamId : awaitedStreams) {
+            StreamView view = router.getView(streamId);
+            if (view.hasHead() && view.getHead().hasIncompleteSnapshot()) {
+                request.answer.completeExceptionally(GatewayError.SNAPSHOT_IN_PROGRESS.createException(
+                        "streamId=%s is %s and publishes no checkpoint until that ends. The edit stays unconfirmed; retry the request."
+                                .formatted(streamId, view.getHead().state())));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns an observed ID that exceeds every checkpoint which a possible stream may have published before the nonce,
+     * or Long.MAX_VALUE if there is none yet.
+     */
+    private long computeAnswer(PendingRequest request) {
+        long lowerBound = router.getRouting().floorCheckpointId() + 1;
+        List<Long> candidates = new ArrayList<>(4);
+        for (StreamId streamId : router.getRouting().getPossibleStreams(request.userKey)) {
+            Range<Long> observed = request.observedIds.get(streamId);
+            if (observed != null) {
+                lowerBound = Math.max(lowerBound, observed.lowerEndpoint());
+                Collections.addAll(candidates, observed.lowerEndpoint(), observed.upperEndpoint());
+            } else if (isSealed(streamId)) {
+                lowerBound =
+                        Math.max(lowerBound, router.getView(streamId).getHead().checkpointId() + 1);
+            }
+        }
+        long answer = Long.MAX_VALUE;
+        for (long candidate : candidates) {
+            if (candidate >= lowerBound) {
+                answer = Math.min(answer, candidate);
+            }
+        }
+        return answer;
+    }
+
+    private List<StreamId> listAwaitedStreams(PendingRequest request) {
+        List<StreamId> streams = new ArrayList<>(router.getRouting().getPossibleStreams(request.userKey));
+        long answer = computeAnswer(request);
+        if (answer != Long.MAX_VALUE) {
+            streams.removeIf(streamId -> {
+                Range<Long> observed = request.observedIds.get(streamId);
+                return isSealed(streamId) || (observed != null && observed.upperEndpoint() >= answer);
+            });
+        }
+        return streams;
+    }
+
+    private boolean isSealed(StreamId streamId) {
+        return router.getView(streamId).getHead().state() == StreamState.RETIRED;
+    }
+}

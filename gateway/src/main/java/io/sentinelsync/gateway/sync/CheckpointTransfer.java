@@ -1,0 +1,209 @@
+package io.sentinelsync.gateway.sync;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import io.sentinelsync.gateway.protocol.CheckpointLine;
+import io.sentinelsync.gateway.protocol.DataLine;
+import io.sentinelsync.gateway.protocol.SyncLine;
+import io.sentinelsync.storage.BucketSummary;
+import io.sentinelsync.storage.ReadPoint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one tablet to one checkpoint: resolves its buckets there, announces them, sends their data and completes (I6).
+ *
+ * <p>Each input comes from memory if it can, and otherwise from storage at the same checkpoint. The live path is the
+ * case in which the first {@link #advance} finds everything in memory.
+ */
+final class CheckpointTransfer {
+    /** Lines are collected up to this size, so that a small catch-up is still one socket write. */
+    private static final int MAX_UNSENT_BYTES = 64 * 1024;
+
+    enum Result {
+        /** The checkpoint is complete. */
+        COMPLETED,
+        /** The checkpoint does not affect the tablet, and nothing was sent. */
+        UNCHANGED,
+        /** A bucket's subscription is not loaded, and nothing was sent. */
+        NEEDS_BUCKETS,
+        /** The tablet may have seen a later checkpoint (I7), and nothing was sent. */
+        NEEDS_LATER_CHECKPOINT,
+        /** The session has a storage read in progress. Advance again after it. */
+        READING,
+        /** Lines were sent and more remain. Advance again when the output is writable. */
+        SENDING
+    }
+
+    private final Session session;
+    private final BucketSelection selection;
+    private final StreamView view;
+    private final ReadPoint point;
+    private final Map<String, LookupRows> rowsByLookup = new HashMap<>();
+    /** Set once storage has supplied the summaries that memory could not. */
+    private @Nullable List<BucketSummary> summaries;
+    /** Null until the checkpoint is announced. */
+    private @Nullable Deque<BucketCursor> pendingCursors;
+
+    private List<SyncLine> unsentLines = new ArrayList<>(4);
+    private int unsentBytes;
+    private boolean hasReadPages;
+
+    CheckpointTransfer(Session session, BucketSelection selection, StreamView view) {
+        this.session = session;
+        this.selection = selection;
+        this.view = view;
+        this.point = ReadPoint.atCheckpoint(view.getStreamId(), view.getHead());
+    }
+
+    long getCheckpointId() {
+        return point.throughOpId();
+    }
+
+    Result advance() {
+        if (pendingCursors != null) {
+            return sendData(pendingCursors);
+        }
+        if (!selection.isResolvedAt(view, getCheckpointId())
+                && !selection.resolveBuckets(session, view, getCheckpointId(), this::findRows)) {
+            return readLookups();
+        }
+        return collectSummaries();
+    }
+
+    /** Sends the collected lines. Must also be called when the transfer is abandoned, because cursors count them as sent. */
+    void flushLines() {
+        if (!unsentLines.isEmpty()) {
+            session.sendLines(unsentLines, hasReadPages);
+            unsentLines = new ArrayList<>();
+            unsentBytes = 0;
+        }
+    }
+
+    /** Keeps each result, because memory can move past the checkpoint while another lookup is read from storage. */
+    private @Nullable LookupRows findRows(BucketState lookup) {
+        return rowsByLookup.computeIfAbsent(lookup.getName(), name -> lookup.findRows(getCheckpointId()));
+    }
+
+    private Result readLookups() {
+        List<BucketState> missing = selection.getLookups().stream()
+                .filter(lookup -> !rowsByLookup.containsKey(lookup.getName()))
+                .toList();
+        checkState(!missing.isEmpty(), "The resolution at %s is incomplete although every lookup was supplied", point);
+        if (!missing.stream().allMatch(BucketState::isLoaded)) {
+            return Result.NEEDS_BUCKETS;
+        }
+        List<String> names = missing.stream().map(BucketState::getName).toList();
+        session.awaitRead(
+                LookupRows.readBuckets(session.getHub().getEnvironment().storage(), point, names),
+                rowsByLookup::putAll);
+        return Result.READING;
+    }
+
+    private Result collectSummaries() {
+        List<BucketCursor> cursors = selection.getCursors();
+        if (summaries != null) {
+            return announceCheckpoint(summaries);
+        }
+        var found = new BucketSummary[cursors.size()];
+        long minimumCheckpointId = session.getMinimumCheckpointId();
+        List<Integer> missingIndexes = new ArrayList<>();
+        for (int index = 0; index < found.length; index++) {
+            BucketCursor cursor = cursors.get(index);
+            if (!cursor.getBucket().isLoaded()) {
+                return Result.NEEDS_BUCKETS;
+            }
+            minimumCheckpointId = Math.max(minimumCheckpointId, cursor.getAfterOpId());
+            found[index] = cursor.getBucket().findSummary(getCheckpointId());
+            if (found[index] == null) {
+                missingIndexes.add(index);
+            }
+        }
+        if (getCheckpointId() < minimumCheckpointId) {
+            return Result.NEEDS_LATER_CHECKPOINT;
+        }
+        if (missingIndexes.isEmpty()) {
+            return announceCheckpoint(Arrays.asList(found));
+        }
+        List<String> names = missingIndexes.stream()
+                .map(index -> cursors.get(index).getBucket().getName())
+                .toList();
+        session.awaitRead(session.getHub().getEnvironment().storage().readSummaries(point, names), stored -> {
+            for (int index = 0; index < stored.size(); index++) {
+                found[missingIndexes.get(index)] = stored.get(index);
+            }
+            summaries = Arrays.asList(found);
+        });
+        return Result.READING;
+    }
+
+    private Result announceCheckpoint(List<BucketSummary> bucketSummaries) {
+        CheckpointLine line = selection.announceCheckpoint(
+                point.streamId(), getCheckpointId(), bucketSummaries, session.isCheckpointRequired(getCheckpointId()));
+        if (line == null) {
+            return Result.UNCHANGED;
+        }
+        session.recordAnnouncement(getCheckpointId());
+        addLine(line);
+        pendingCursors = new ArrayDeque<>(line.buckets().size());
+        for (BucketCursor cursor : selection.getCursors()) {
+            if (cursor.hasUnsentOperations()) {
+                pendingCursors.add(cursor);
+            } else {
+                cursor.completeThrough(getCheckpointId());
+            }
+        }
+        return sendData(pendingCursors);
+    }
+
+    private Result sendData(Deque<BucketCursor> cursors) {
+        while (!cursors.isEmpty()) {
+            if (unsentBytes >= MAX_UNSENT_BYTES) {
+                flushLines();
+                return Result.SENDING;
+            }
+            DataLine line = cursors.element().findUnsentLine();
+            if (line == null) {
+                session.awaitRead(
+                        session.getHub().getPageReader().readPages(point, cursors, session.isConfirmationDue()),
+                        pages -> addPages(pages, cursors));
+                return Result.READING;
+            }
+            addLine(line);
+            cursors.remove().completeThrough(getCheckpointId());
+        }
+        addLine(new SyncLine.Complete(getCheckpointId()));
+        flushLines();
+        return Result.COMPLETED;
+    }
+
+    private void addPages(List<Page> pages, Deque<BucketCursor> cursors) {
+        hasReadPages = true;
+        List<BucketCursor> unfinished = new ArrayList<>();
+        for (Page page : pages) {
+            BucketCursor cursor = cursors.remove();
+            if (page.line() != null) {
+                addLine(page.line());
+            }
+            if (page.nextRange() == null) {
+                cursor.completeThrough(getCheckpointId());
+            } else {
+                cursor.continueAt(page.nextRange());
+                unfinished.add(cursor);
+            }
+        }
+        Lists.reverse(unfinished).forEach(cursors::addFirst);
+    }
+
+    private void addLine(SyncLine line) {
+        unsentLines.add(line);
+        unsentBytes += line.estimateSize();
+    }
+}

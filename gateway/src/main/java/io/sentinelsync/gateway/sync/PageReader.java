@@ -1,0 +1,97 @@
+package io.sentinelsync.gateway.sync;
+
+import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.ReadPoint;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/** Limits a hub's concurrent page reads. A session has at most one read, which bounds the queues. */
+final class PageReader {
+    private static final int MAX_CONCURRENT_READS = 16;
+    private static final int MAX_RANGES_PER_READ = 128;
+    private static final int MIN_SUBSCRIBERS_TO_CACHE = 4;
+
+    /** Each class has its own limit, so that none starves and a short read never waits behind full downloads. */
+    enum ReadClass {
+        CONFIRMATION,
+        INCREMENTAL,
+        FULL_DOWNLOAD
+    }
+
+    private final SyncEnvironment environment;
+    private final Executor executor;
+    private final Map<ReadClass, ReadQueue> queues = new EnumMap<>(ReadClass.class);
+
+    PageReader(SyncEnvironment environment, Executor executor) {
+        this.environment = environment;
+        this.executor = executor;
+    }
+
+    /** Returns the next page of each cursor in a non-empty prefix of {@code pendingCursors}. */
+    CompletableFuture<List<Page>> readPages(
+            ReadPoint point, Queue<BucketCursor> pendingCursors, boolean isConfirmation) {
+        BucketCursor first = pendingCursors.element();
+        ReadClass downloadClass = first.isFullDownload() ? ReadClass.FULL_DOWNLOAD : ReadClass.INCREMENTAL;
+        ReadQueue queue = queues.computeIfAbsent(
+                isConfirmation ? ReadClass.CONFIRMATION : downloadClass, ignored -> new ReadQueue());
+        if (isCacheable(first)) {
+            var key = new PageCache.Key(point.streamId(), first.getRange(), first.getAnnouncedLastOpId());
+            return environment
+                    .pageCache()
+                    .getPage(key, () -> queue.submitRead(point, List.of(first)).thenApply(pages -> pages.get(0)))
+                    .thenApply(List::of);
+        }
+        return queue.submitRead(
+                point,
+                pendingCursors.stream()
+                        .takeWhile(cursor -> !isCacheable(cursor) && cursor.getPriority() == first.getPriority())
+                        .limit(MAX_RANGES_PER_READ)
+                        .toList());
+    }
+
+    /** Only downloads from the start have the same page boundaries for every tablet. */
+    private static boolean isCacheable(BucketCursor cursor) {
+        return cursor.isFullDownload() && cursor.getBucket().getSubscribers().size() >= MIN_SUBSCRIBERS_TO_CACHE;
+    }
+
+    private final class ReadQueue {
+        private final Queue<CompletableFuture<Void>> waitingPermits = new ArrayDeque<>();
+        private int activeCount;
+
+        CompletableFuture<List<Page>> submitRead(ReadPoint point, List<BucketCursor> cursors) {
+            List<BucketRange> ranges =
+                    cursors.stream().map(BucketCursor::getRange).toList();
+            List<String> names =
+                    cursors.stream().map(BucketCursor::getClientName).toList();
+            var permit = new CompletableFuture<Void>();
+            CompletableFuture<List<Page>> result = permit.thenCompose(ignored -> environment
+                            .storage()
+                            .readPages(point, ranges, environment.sendBudget().getPageBytes()))
+                    .thenApply(pages -> IntStream.range(0, pages.size())
+                            .mapToObj(index -> Page.fromStorage(names.get(index), ranges.get(index), pages.get(index)))
+                            .toList());
+            result.whenCompleteAsync(
+                    (pages, failure) -> {
+                        activeCount--;
+                        startReads();
+                    },
+                    executor);
+            waitingPermits.add(permit);
+            startReads();
+            return result;
+        }
+
+        private void startReads() {
+            while (activeCount < MAX_CONCURRENT_READS && !waitingPermits.isEmpty()) {
+                activeCount++;
+                waitingPermits.remove().complete(null);
+            }
+        }
+    }
+}

@@ -1,0 +1,280 @@
+package io.sentinelsync.gateway.sync;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ObservedRequest;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.UserInspection;
+import io.sentinelsync.gateway.protocol.StreamRequest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/**
+ * All of a gateway's state for one rule set: its sessions, checkpoint requests and stream views. The state belongs to
+ * one serial executor. Public methods are thread-safe and hand their work to it.
+ */
+public final class RuleSetHub {
+    /** The interval at which the owner must call {@link #tick}. */
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    /** The hub's load at its last tick. */
+    public record Status(
+            Map<StreamId, Integer> sessionsByStream, int pendingRequestCount, int bucketCount, boolean hasLiveFeed) {}
+
+    private final String name;
+    private final SyncEnvironment environment;
+    private final SessionScheduler scheduler;
+    private final PageReader pageReader;
+    private final StreamRouter router;
+    private final CheckpointRequests requests;
+    private final UserRateLimiter rateLimiter;
+    private final ListMultimap<Long, Session> sessionsByUser = ArrayListMultimap.create(16, 1);
+    private volatile Status status = new Status(Map.of(), 0, 0, false);
+    private boolean isClosed;
+
+    /**
+     * Starts following the rule set {@code routing}, which is a record of {@code snapshot}.
+     *
+     * @param yieldingExecutor runs tasks on the thread of {@code executor}, after that thread's pending I/O
+     */
+    public static RuleSetHub start(
+            RuleSetRecord routing,
+            MetadataSnapshot snapshot,
+            SyncEnvironment environment,
+            Executor executor,
+            Executor yieldingExecutor) {
+        var hub = new RuleSetHub(routing, environment, new SessionScheduler(executor, yieldingExecutor));
+        hub.updateRouting(snapshot);
+        return hub;
+    }
+
+    private RuleSetHub(RuleSetRecord routing, SyncEnvironment environment, SessionScheduler scheduler) {
+        this.name = routing.name();
+        this.environment = environment;
+        this.scheduler = scheduler;
+        this.pageReader = new PageReader(environment, scheduler);
+        this.router = new StreamRouter(routing, environment, scheduler, new ViewListener());
+        this.requests = new CheckpointRequests(environment, router);
+        this.rateLimiter = new UserRateLimiter(
+                environment.limits().maxRequestsPerUserPerSecond(),
+                environment.nanoClock().getAsLong());
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public String getAudience() {
+        return router.getRouting().audience();
+    }
+
+    public Status getStatus() {
+        return status;
+    }
+
+    public void updateRouting(MetadataSnapshot snapshot) {
+        scheduler.execute(() -> applyRouting(snapshot));
+    }
+
+    /** Opens a sync stream. Refusals are reported to {@code output}. The caller must close the session. */
+    public Session openSession(long userKey, StreamRequest request, SessionOutput output) {
+        var session = new Session(this, userKey, request, output);
+        // Registering first means that a checkpoint request is either below the heads read next or seen in the feed.
+        CompletableFuture.runAsync(() -> registerSession(session), scheduler)
+                .thenCompose(ignored -> environment.metadataReader().get())
+                .thenCompose(snapshot -> readHeadsAndAdmit(session, snapshot))
+                .exceptionallyAsync(
+                        failure -> {
+                            session.fail(ServiceException.from(failure));
+                            return null;
+                        },
+                        scheduler);
+        return session;
+    }
+
+    /**
+     * Returns the ID of a checkpoint that includes every source write acknowledged before the call.
+     *
+     * @param isSeed whether the client only initializes its counter, for which the current checkpoint suffices
+     */
+    public CompletableFuture<Long> requestCheckpoint(long userKey, boolean isSeed) {
+        var answer = new CompletableFuture<Long>();
+        scheduler.execute(() -> {
+            try {
+                admitRequest(userKey);
+                long headCheckpointId = router.getView(router.getRouting().getRoutedStream(userKey))
+                        .getHead()
+                        .checkpointId();
+                if (isSeed) {
+                    answer.complete(Math.max(1, headCheckpointId));
+                } else {
+                    requests.addRequest(userKey, answer);
+                }
+            } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+            }
+        });
+        return answer;
+    }
+
+    public CompletableFuture<UserInspection> inspectUser(NodeId nodeId, long userKey) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long nowNanos = environment.nanoClock().getAsLong();
+                    return new UserInspection(
+                            nodeId,
+                            sessionsByUser.get(userKey).stream()
+                                    .map(session -> session.inspect(nowNanos))
+                                    .toList(),
+                            requests.inspectUser(userKey, nowNanos));
+                },
+                scheduler);
+    }
+
+    public void tick() {
+        scheduler.execute(() -> {
+            if (isClosed) {
+                return;
+            }
+            router.onTick();
+            requests.onTick(environment.nanoClock().getAsLong());
+            scheduler.onTick();
+            Collection<StreamView> views = router.getViews();
+            status = new Status(
+                    views.stream()
+                            .collect(Collectors.toMap(
+                                    StreamView::getStreamId,
+                                    view -> view.getSessions().size())),
+                    requests.getPendingCount(),
+                    views.stream().mapToInt(StreamView::getBucketCount).sum(),
+                    views.stream().anyMatch(StreamView::isLive));
+        });
+    }
+
+    /** Fails the pending checkpoint requests, so that their tablets retry at another node. */
+    public void failRequests(ServiceException failure) {
+        scheduler.execute(() -> requests.failRequests(failure));
+    }
+
+    /** Fails all sessions and requests with {@code failure}, and closes the feeds. */
+    public CompletableFuture<Void> close(ServiceException failure) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    isClosed = true;
+                    requests.failRequests(failure);
+                    List.copyOf(sessionsByUser.values()).forEach(session -> session.fail(failure));
+                    router.getViews().forEach(StreamView::close);
+                },
+                scheduler);
+    }
+
+    SyncEnvironment getEnvironment() {
+        return environment;
+    }
+
+    SessionScheduler getScheduler() {
+        return scheduler;
+    }
+
+    PageReader getPageReader() {
+        return pageReader;
+    }
+
+    StreamRouter getRouter() {
+        return router;
+    }
+
+    void removeSession(Session session) {
+        sessionsByUser.remove(session.getUserKey(), session);
+    }
+
+    private void admitRequest(long userKey) {
+        if (isClosed) {
+            throw GatewayError.GATEWAY_UNAVAILABLE.createException(
+                    "This node no longer serves ruleSet=%s.".formatted(name));
+        }
+        rateLimiter.countRequest(userKey, environment.nanoClock().getAsLong());
+    }
+
+    private void registerSession(Session session) {
+        admitRequest(session.getUserKey());
+        List<Session> userSessions = sessionsByUser.get(session.getUserKey());
+        if (userSessions.size() >= environment.limits().maxConnectionsPerUser()) {
+            throw GatewayError.LIMIT_EXCEEDED.createException(
+                    "The user has maxConnectionsPerUser=%d sync streams on this node.".formatted(userSessions.size()));
+        }
+        userSessions.add(session);
+    }
+
+    private CompletableFuture<Void> readHeadsAndAdmit(Session session, MetadataSnapshot snapshot) {
+        RuleSetRecord routing = snapshot.get(RuleSetRecord.TABLE.getKey(name))
+                .orElseThrow(() ->
+                        GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
+        Map<StreamId, CompletableFuture<StreamHead>> reads =
+                Maps.toMap(routing.getPossibleStreams(session.getUserKey()), environment.feeds()::readLatestHead);
+        return CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new))
+                .thenRunAsync(
+                        () -> {
+                            applyRouting(snapshot);
+                            Map<StreamId, StreamHead> heads = Maps.transformValues(reads, CompletableFuture::join);
+                            long highestCheckpointId = heads.values().stream()
+                                    .mapToLong(StreamHead::checkpointId)
+                                    .reduce(routing.floorCheckpointId(), Math::max);
+                            router.admitSession(session, highestCheckpointId, heads);
+                        },
+                        scheduler);
+    }
+
+    private void applyRouting(MetadataSnapshot snapshot) {
+        if (!isClosed && router.updateRouting(snapshot)) {
+            requests.reevaluateRequests();
+            scheduleMisroutedSessions();
+        }
+    }
+
+    private void scheduleMisroutedSessions() {
+        sessionsByUser.values().stream().filter(router::isMisrouted).forEach(scheduler::scheduleSession);
+    }
+
+    private final class ViewListener implements StreamView.Listener {
+        @Override
+        public void onRequests(StreamView view, List<ObservedRequest> observedRequests) {
+            for (ObservedRequest request : observedRequests) {
+                if (sessionsByUser.containsKey(request.userKey())) {
+                    sessionsByUser
+                            .get(request.userKey())
+                            .forEach(session -> session.confirmCheckpoint(request.checkpointId()));
+                }
+                requests.observeRequest(view.getStreamId(), request);
+                if (router.observeBarrier(view.getStreamId(), request)) {
+                    scheduleMisroutedSessions();
+                }
+            }
+        }
+
+        @Override
+        public void onGap(StreamView view) {
+            view.getSessions()
+                    .forEach(session -> session.requireCheckpoint(view.getHead().checkpointId()));
+            requests.reevaluateRequests();
+            requests.resendRequests();
+        }
+
+        @Override
+        public void onStateChange() {
+            requests.reevaluateRequests();
+        }
+    }
+}

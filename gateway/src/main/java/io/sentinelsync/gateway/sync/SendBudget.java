@@ -1,0 +1,35 @@
+package io.sentinelsync.gateway.sync;
+
+import com.google.common.primitives.Longs;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Counts the response bytes of a process that sockets have not accepted yet. Thread-safe. */
+public final class SendBudget {
+    private static final int MIN_PAGE_BYTES = 16 * 1024;
+    private static final int MAX_PAGE_BYTES = 384 * 1024;
+
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final long maxBytes;
+
+    public SendBudget(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    public void addBytes(long byteCount) {
+        usedBytes.addAndGet(byteCount);
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    /** Returns whether only confirmations may be sent. */
+    public boolean isExhausted() {
+        return usedBytes.get() >= maxBytes;
+    }
+
+    /** Returns the size of the next storage read. It shrinks with the free budget, so that more slow readers fit. */
+    int getPageBytes() {
+        return (int) Longs.constrainToRange((maxBytes / 2 - usedBytes.get()) / 64, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    }
+}

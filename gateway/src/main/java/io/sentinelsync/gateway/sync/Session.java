@@ -1,0 +1,278 @@
+package io.sentinelsync.gateway.sync;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.UserInspection;
+import io.sentinelsync.gateway.protocol.StreamRequest;
+import io.sentinelsync.gateway.protocol.SyncLine;
+import io.sentinelsync.rules.RulesError;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one sync stream, for every transport. It decides when to start a {@link CheckpointTransfer} and
+ * from which stream. Public methods are thread-safe; the others run on the hub's executor.
+ */
+public final class Session {
+
+    private final RuleSetHub hub;
+    private final long userKey;
+    private final String clientId;
+    private final SessionOutput output;
+    private final BucketSelection selection;
+    private SessionState state = SessionState.CONNECTING;
+    private @Nullable StreamView view;
+    private @Nullable CheckpointTransfer transfer;
+    private boolean isResponseStarted;
+    private boolean hasIncompleteCheckpoint;
+    /** No lower checkpoint may be announced (I7). */
+    private long minimumCheckpointId;
+    /** A checkpoint at least this high must be completed even if no bucket changes. */
+    private long requiredCheckpointId;
+    /** The highest answer to a checkpoint request of this user. */
+    private long answeredCheckpointId;
+
+    private long completedCheckpointId;
+    private long completedAtNanos;
+
+    Session(RuleSetHub hub, long userKey, StreamRequest request, SessionOutput output) {
+        this.hub = hub;
+        this.userKey = userKey;
+        this.clientId = request.clientId();
+        this.output = output;
+        this.selection = new BucketSelection(request);
+        this.completedAtNanos = hub.getEnvironment().nanoClock().getAsLong();
+    }
+
+    /** Reports that the output has become writable. */
+    public void resume() {
+        hub.getScheduler().execute(() -> hub.getScheduler().scheduleSession(this));
+    }
+
+    /** Reports that the connection has ended. */
+    public void close() {
+        hub.getScheduler().execute(this::releaseResources);
+    }
+
+    RuleSetHub getHub() {
+        return hub;
+    }
+
+    long getUserKey() {
+        return userKey;
+    }
+
+    @Nullable
+    StreamView getView() {
+        return view;
+    }
+
+    long getMinimumCheckpointId() {
+        return minimumCheckpointId;
+    }
+
+    boolean isConfirmationDue() {
+        return answeredCheckpointId > completedCheckpointId;
+    }
+
+    /** Returns whether {@code checkpointId} must be sent even if it changes no bucket. */
+    boolean isCheckpointRequired(long checkpointId) {
+        return hasIncompleteCheckpoint
+                || (requiredCheckpointId > completedCheckpointId && checkpointId > completedCheckpointId);
+    }
+
+    /** Starts serving from {@code firstView}, at a checkpoint of at least {@code firstCheckpointId}. */
+    void admit(StreamView firstView, long firstCheckpointId) {
+        if (state == SessionState.CONNECTING) {
+            state = SessionState.WAITING_FOR_CHECKPOINT;
+            minimumCheckpointId = firstCheckpointId;
+            switchView(firstView);
+            hub.getScheduler().scheduleSession(this);
+        }
+    }
+
+    void requireCheckpoint(long checkpointId) {
+        requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
+        hub.getScheduler().scheduleSession(this);
+    }
+
+    void confirmCheckpoint(long checkpointId) {
+        answeredCheckpointId = Math.max(answeredCheckpointId, checkpointId);
+        requireCheckpoint(checkpointId);
+    }
+
+    void recordAnnouncement(long checkpointId) {
+        checkState(
+                checkpointId >= minimumCheckpointId,
+                "checkpointId=%s is below minimumCheckpointId=%s",
+                checkpointId,
+                minimumCheckpointId);
+        minimumCheckpointId = checkpointId;
+        hasIncompleteCheckpoint = true;
+    }
+
+    void sendLines(List<SyncLine> lines, boolean isBulk) {
+        startResponse();
+        SessionOutput.Priority livePriority =
+                isConfirmationDue() ? SessionOutput.Priority.CONFIRMATION : SessionOutput.Priority.LIVE;
+        output.sendLines(lines, isBulk ? SessionOutput.Priority.BULK : livePriority);
+    }
+
+    /** Suspends the session until {@code read} ends. After a failure it continues at the stream's latest checkpoint. */
+    <T> void awaitRead(CompletableFuture<T> read, Consumer<T> resultHandler) {
+        state = SessionState.READING_STORAGE;
+        read.whenCompleteAsync(
+                (result, failure) -> {
+                    if (state == SessionState.CLOSED) {
+                        return;
+                    }
+                    state = SessionState.RETRYING_STORAGE;
+                    if (failure != null) {
+                        abandonTransfer();
+                        hub.getScheduler().scheduleRetry(this);
+                        return;
+                    }
+                    // Continues at once, so that pages are always counted by a read queue or by the send budget.
+                    runOrFail(() -> {
+                        resultHandler.accept(result);
+                        advanceTransfer(requireNonNull(view), requireNonNull(transfer));
+                    });
+                },
+                hub.getScheduler());
+    }
+
+    /** Makes as much progress as possible. Harmless when there is nothing to do. */
+    void advance() {
+        if (state != SessionState.CONNECTING && state != SessionState.READING_STORAGE && state != SessionState.CLOSED) {
+            runOrFail(this::advanceAdmitted);
+        }
+    }
+
+    void fail(ServiceException failure) {
+        if (state != SessionState.CLOSED) {
+            releaseResources();
+            output.failResponse(failure);
+        }
+    }
+
+    UserInspection.Connection inspect(long nowNanos) {
+        return new UserInspection.Connection(
+                hub.getName(),
+                view == null ? null : view.getStreamId(),
+                clientId,
+                output.describeTransport(),
+                state.name().toLowerCase(Locale.ROOT),
+                completedCheckpointId,
+                NANOSECONDS.toMillis(nowNanos - completedAtNanos),
+                view == null ? 0 : view.getHead().checkpointId(),
+                selection.getCursors().stream().map(BucketCursor::getClientName).toList());
+    }
+
+    private void runOrFail(Runnable step) {
+        try {
+            step.run();
+            startResponse();
+        } catch (ServiceException e) {
+            boolean isClientError = ServiceException.hasCode(e, RulesError.INVALID_PARAMETERS);
+            fail(new ServiceException(
+                    isClientError ? GatewayError.INVALID_REQUEST : GatewayError.BUCKET_RESOLUTION_FAILED,
+                    e.getMessage(),
+                    e));
+        } catch (RuntimeException e) {
+
+            fail(ServiceException.from(e));
+        }
+    }
+
+    private void advanceAdmitted() {
+        StreamView selectedView = hub.getRouter().selectView(this, requireNonNull(view));
+        if (selectedView != view) {
+            abandonTransfer();
+            switchView(selectedView);
+        }
+        if (!selectedView.isServable()) {
+            state = SessionState.WAITING_FOR_CHECKPOINT;
+            selectedView.awaitCheckpoint(this);
+        } else if (!output.isWritable()) {
+            state = SessionState.WAITING_FOR_CLIENT;
+        } else if (!isConfirmationDue() && hub.getEnvironment().sendBudget().isExhausted()) {
+            state = SessionState.WAITING_FOR_MEMORY;
+            hub.getScheduler().scheduleRetry(this);
+        } else {
+            advanceTransfer(
+                    selectedView, transfer != null ? transfer : new CheckpointTransfer(this, selection, selectedView));
+        }
+    }
+
+    private void advanceTransfer(StreamView currentView, CheckpointTransfer current) {
+        boolean wasSuspended = transfer != null;
+        transfer = null;
+        switch (current.advance()) {
+            case COMPLETED -> {
+                state = SessionState.CURRENT;
+                hasIncompleteCheckpoint = false;
+                completedCheckpointId = current.getCheckpointId();
+                completedAtNanos = hub.getEnvironment().nanoClock().getAsLong();
+            }
+            case UNCHANGED -> state = SessionState.CURRENT;
+            case NEEDS_BUCKETS -> state = SessionState.LOADING_BUCKETS;
+            case NEEDS_LATER_CHECKPOINT -> {
+                state = SessionState.WAITING_FOR_CHECKPOINT;
+                currentView.awaitCheckpoint(this);
+            }
+            case READING -> transfer = current;
+            case SENDING -> {
+                state = SessionState.WAITING_FOR_CLIENT;
+                transfer = current;
+                hub.getScheduler().scheduleSession(this);
+            }
+        }
+        if (wasSuspended && transfer == null) {
+            // Checkpoints and routing changes during the transfer were not acted on.
+            hub.getScheduler().scheduleSession(this);
+        } else if (requiredCheckpointId > current.getCheckpointId()) {
+            currentView.awaitCheckpoint(this);
+        }
+    }
+
+    private void abandonTransfer() {
+        if (transfer != null) {
+            transfer.flushLines();
+            transfer = null;
+        }
+    }
+
+    private void switchView(@Nullable StreamView newView) {
+        if (view != null) {
+            view.removeSession(this);
+        }
+        view = newView;
+        if (newView != null) {
+            newView.addSession(this);
+        }
+    }
+
+    private void startResponse() {
+        if (!isResponseStarted) {
+            isResponseStarted = true;
+            output.startResponse();
+        }
+    }
+
+    private void releaseResources() {
+        if (state != SessionState.CLOSED) {
+            state = SessionState.CLOSED;
+            transfer = null;
+            selection.releaseBuckets(this);
+            switchView(null);
+            hub.removeSession(this);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.sentinelsync.gateway.sync;
+
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.protocol.SyncLine;
+import java.util.List;
+
+/** The transport of one {@link Session}. Called on the hub's executor; no method blocks. */
+public interface SessionOutput {
+    /** The order in which lines of different connections are written. */
+    enum Priority {
+        /** A checkpoint for which the tablet is waiting after an edit. */
+        CONFIRMATION,
+        LIVE,
+        /** Pages from storage, which are worth compressing. */
+        BULK
+    }
+
+    /** Starts a successful response. Precedes all lines. */
+    void startResponse();
+
+    /** Queues {@code lines} for one socket write, and takes ownership of the list. */
+    void sendLines(List<SyncLine> lines, Priority priority);
+
+    /** Returns false while too many bytes are unsent. When that ends, the transport calls {@link Session#resume}. */
+    boolean isWritable();
+
+    /** Ends the response. The client learns the cause if the transport can still carry it. */
+    void failResponse(ServiceException failure);
+
+    String describeTransport();
+}

@@ -1,0 +1,19 @@
+package io.sentinelsync.gateway.sync;
+
+/** What a session is waiting for. Operators see these names when they inspect a user. */
+enum SessionState {
+    /** The linearizable reads of the routing and the stream heads are in progress. */
+    CONNECTING,
+    /** The stream has no checkpoint yet, or none as high as the tablet may have seen. */
+    WAITING_FOR_CHECKPOINT,
+    /** The feed has not acknowledged a bucket, or storage has not returned its summary. */
+    LOADING_BUCKETS,
+    READING_STORAGE,
+    RETRYING_STORAGE,
+    /** The tablet has not read earlier lines. */
+    WAITING_FOR_CLIENT,
+    /** The process's send budget is exhausted. */
+    WAITING_FOR_MEMORY,
+    CURRENT,
+    CLOSED
+}

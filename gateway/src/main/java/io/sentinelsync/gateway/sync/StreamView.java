@@ -1,0 +1,303 @@
+package io.sentinelsync.gateway.sync;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.cluster.feed.BucketFeed;
+import io.sentinelsync.cluster.feed.BucketListener;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.ObservedRequest;
+import io.sentinelsync.core.Operation;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.storage.ReadPoint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one stream's feed for the buckets of this gateway's tablets, and schedules the sessions that a checkpoint affects. */
+final class StreamView implements BucketListener {
+    /** Published operations stay this many ticks, so that a session which ends a download can continue from memory. */
+    private static final int RETENTION_TICKS = 3;
+
+    private static final int MAX_RETAINED_BYTES = 16 << 20;
+
+    /** Receives the stream's events after the view has applied them. */
+    interface Listener {
+        void onRequests(StreamView view, List<ObservedRequest> requests);
+
+        /** Reports that requests up to the view's head may have been skipped. */
+        void onGap(StreamView view);
+
+        void onStateChange();
+    }
+
+    private final StreamId streamId;
+    private final SessionScheduler scheduler;
+    private final Listener listener;
+    private final BucketLoader loader;
+    private final Map<String, BucketState> buckets = new HashMap<>();
+    private final List<String> unsentSubscriptions = new ArrayList<>();
+    private final Set<BucketState> unusedBuckets = new LinkedHashSet<>();
+    private final Set<Session> sessions = new LinkedHashSet<>();
+    private final Set<Session> checkpointWaiters = new LinkedHashSet<>();
+    /** The bucket of each operation in memory, in log order. */
+    private final Queue<BucketState> retentionOrder = new ArrayDeque<>();
+    /** The ID of the last operation of each bucket that has unpublished ones. */
+    private Map<BucketState, Long> unpublishedBuckets = new LinkedHashMap<>();
+
+    private final Queue<Long> checkpointIdsByTick = new ArrayDeque<>();
+    private final BucketFeed feed;
+    private StreamHead head = StreamHead.INITIAL;
+    private @Nullable BucketResolver resolver;
+    private long retainedBytes;
+    private boolean hasHead;
+    private boolean isClosed;
+
+    StreamView(StreamId streamId, SyncEnvironment environment, SessionScheduler scheduler, Listener listener) {
+        this.streamId = streamId;
+        this.scheduler = scheduler;
+        this.listener = listener;
+        this.loader = new BucketLoader(environment.storage(), scheduler);
+        this.feed = environment.feeds().subscribeBuckets(streamId, scheduler, this);
+    }
+
+    StreamId getStreamId() {
+        return streamId;
+    }
+
+    /** Returns false until the feed has delivered its first head. */
+    boolean hasHead() {
+        return hasHead;
+    }
+
+    StreamHead getHead() {
+        return head;
+    }
+
+    int getBucketCount() {
+        return buckets.size();
+    }
+
+    boolean isLive() {
+        return feed.isLive();
+    }
+
+    boolean isServable() {
+        return !isClosed && resolver != null && head.checkpointId() > 0;
+    }
+
+    BucketResolver getResolver() {
+        return requireNonNull(resolver);
+    }
+
+    void setResolver(BucketResolver compiledRules) {
+        resolver = compiledRules;
+        scheduleCheckpointWaiters();
+    }
+
+    /** Schedules {@code session} at the next checkpoint, whether or not that affects it. */
+    void awaitCheckpoint(Session session) {
+        checkpointWaiters.add(session);
+    }
+
+    Set<Session> getSessions() {
+        return sessions;
+    }
+
+    void addSession(Session session) {
+        sessions.add(session);
+    }
+
+    void removeSession(Session session) {
+        sessions.remove(session);
+        checkpointWaiters.remove(session);
+    }
+
+    /** Subscribes {@code session}, which is then scheduled when the bucket is loaded and when a checkpoint changes it. */
+    BucketState acquireBucket(String name, Session session) {
+        BucketState bucket = buckets.get(name);
+        if (bucket == null) {
+            bucket = new BucketState(this, name);
+            buckets.put(name, bucket);
+            if (unsentSubscriptions.isEmpty()) {
+                scheduler.execute(this::sendSubscriptions);
+            }
+            unsentSubscriptions.add(name);
+        }
+        bucket.getSubscribers().add(session);
+        return bucket;
+    }
+
+    void releaseBucket(BucketState bucket, Session session) {
+        if (bucket.getSubscribers().remove(session) && bucket.getSubscribers().isEmpty()) {
+            unusedBuckets.add(bucket);
+        }
+    }
+
+    @Override
+    public void onGap(StreamHead newHead) {
+        if (isClosed) {
+            return;
+        }
+        head = newHead;
+        hasHead = true;
+        retentionOrder.clear();
+        retainedBytes = 0;
+        unpublishedBuckets = new LinkedHashMap<>();
+        loadBuckets(
+                buckets.values().stream().filter(BucketState::isAcknowledged).toList());
+        scheduleCheckpointWaiters();
+        listener.onGap(this);
+    }
+
+    @Override
+    public void onSubscribed(List<String> names, StreamHead subscriptionHead) {
+        checkState(
+                isClosed || subscriptionHead.position().equals(head.position()),
+                "The subscription's head=%s differs from the last delivered head=%s",
+                subscriptionHead,
+                head);
+        loadBuckets(names.stream()
+                .map(buckets::get)
+                .filter(bucket -> bucket != null && !bucket.isAcknowledged())
+                .toList());
+    }
+
+    @Override
+    public void onEntry(FeedEntry entry) {
+        if (isClosed) {
+            return;
+        }
+        if (head.hasIncompleteSnapshot() && entry.head().checkpointId() > head.checkpointId()) {
+            // One entry can end a snapshot and start another. Its checkpoint covers operations that the feed withheld.
+            onGap(entry.head());
+            return;
+        }
+        StreamHead previousHead = head;
+        head = entry.head();
+        for (Operation operation : entry.operations()) {
+            BucketState bucket = buckets.get(operation.bucket());
+            if (bucket != null && bucket.isAcknowledged()) {
+                bucket.appendOperation(operation);
+                retentionOrder.add(bucket);
+                retainedBytes += operation.estimateSize();
+                unpublishedBuckets.put(bucket, operation.opId());
+            }
+        }
+        evictOperations(0);
+        if (head.checkpointId() > previousHead.checkpointId()) {
+            publishCheckpoint();
+        }
+        listener.onRequests(this, entry.requests());
+        if (head.state() != previousHead.state()) {
+            listener.onStateChange();
+        }
+    }
+
+    void onTick() {
+        checkpointIdsByTick.add(head.checkpointId());
+        if (checkpointIdsByTick.size() > RETENTION_TICKS) {
+            evictOperations(checkpointIdsByTick.remove());
+        }
+        retryFailedLoads();
+        unsubscribeUnusedBuckets();
+    }
+
+    void close() {
+        isClosed = true;
+        feed.close();
+        buckets.values().forEach(BucketState::cancelLoad);
+        buckets.clear();
+    }
+
+    private void publishCheckpoint() {
+        Map<BucketState, Long> changedBuckets = unpublishedBuckets;
+        unpublishedBuckets = new LinkedHashMap<>();
+        changedBuckets.forEach((bucket, lastOpId) -> {
+            scheduler.scheduleSessions(bucket.getSubscribers());
+            if (lastOpId > head.checkpointId()) {
+                unpublishedBuckets.put(bucket, lastOpId);
+            }
+        });
+        scheduleCheckpointWaiters();
+    }
+
+    private void scheduleCheckpointWaiters() {
+        scheduler.scheduleSessions(checkpointWaiters);
+        checkpointWaiters.clear();
+    }
+
+    /** Reads everything that the feed will not deliver, unpublished operations included. */
+    private void loadBuckets(List<BucketState> bucketsToLoad) {
+        if (head.hasIncompleteSnapshot() || head.lastOpId() <= head.checkpointId()) {
+            // A snapshot's operations are not needed, because it ends with a gap.
+            loader.loadBuckets(ReadPoint.atCheckpoint(streamId, head), bucketsToLoad);
+        } else {
+            bucketsToLoad.forEach(bucket -> unpublishedBuckets.put(bucket, head.lastOpId()));
+            loader.loadBuckets(new ReadPoint(streamId, head.position().index(), head.lastOpId()), bucketsToLoad);
+        }
+    }
+
+    /**
+     * Repeats failed reads at the current head, because compaction may have passed their own. Each retry has one
+     * partition, so that an unavailable partition does not block the buckets of others.
+     */
+    private void retryFailedLoads() {
+        Set<BucketState> failedBuckets = loader.takeFailedBuckets();
+        if (failedBuckets.isEmpty()) {
+            return;
+        }
+        retentionOrder.stream().filter(failedBuckets::contains).forEach(this::evictOldestOperation);
+        retentionOrder.removeIf(failedBuckets::contains);
+        failedBuckets.stream()
+                .collect(Collectors.groupingBy(bucket -> Buckets.getPartition(bucket.getName())))
+                .values()
+                .forEach(this::loadBuckets);
+    }
+
+    private void evictOperations(long throughOpId) {
+        while (!retentionOrder.isEmpty()
+                && (retainedBytes > MAX_RETAINED_BYTES
+                        || retentionOrder.element().getOldestOperation().opId() <= throughOpId)) {
+            evictOldestOperation(retentionOrder.remove());
+        }
+    }
+
+    private void evictOldestOperation(BucketState bucket) {
+        retainedBytes -= bucket.getOldestOperation().estimateSize();
+        bucket.evictOldestOperation();
+    }
+
+    private void sendSubscriptions() {
+        if (!isClosed && !unsentSubscriptions.isEmpty()) {
+            feed.addBuckets(List.copyOf(unsentSubscriptions));
+        }
+        unsentSubscriptions.clear();
+    }
+
+    private void unsubscribeUnusedBuckets() {
+        List<String> names = new ArrayList<>();
+        for (BucketState bucket : unusedBuckets) {
+            if (bucket.getSubscribers().isEmpty()) {
+                buckets.remove(bucket.getName());
+                bucket.cancelLoad();
+                names.add(bucket.getName());
+            }
+        }
+        unusedBuckets.clear();
+        if (!names.isEmpty()) {
+            sendSubscriptions();
+            feed.removeBuckets(names);
+        }
+    }
+}

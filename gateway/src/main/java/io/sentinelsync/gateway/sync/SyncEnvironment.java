@@ -1,0 +1,31 @@
+package io.sentinelsync.gateway.sync;
+
+import io.sentinelsync.cluster.feed.Feeds;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.gateway.GatewayLimits;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.storage.BucketReader;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Everything outside this package that a {@link RuleSetHub} uses, so that a simulation can replace it. The components
+ * are thread-safe and never block.
+ *
+ * @param metadataReader reads linearizably
+ * @param nonceSource unpredictable values
+ */
+public record SyncEnvironment(
+        Feeds feeds,
+        BucketReader storage,
+        SentinelClient sentinel,
+        Supplier<CompletableFuture<MetadataSnapshot>> metadataReader,
+        Function<StreamRecord, CompletableFuture<BucketResolver>> rulesCompiler,
+        LongSupplier nanoClock,
+        LongSupplier nonceSource,
+        GatewayLimits limits,
+        SendBudget sendBudget,
+        PageCache pageCache) {}

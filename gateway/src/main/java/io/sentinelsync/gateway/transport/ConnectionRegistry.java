@@ -1,0 +1,133 @@
+package io.sentinelsync.gateway.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Counts a gateway's sockets and sync streams, decides whether it accepts more, and disconnects them in bulk. Thread-safe. */
+public final class ConnectionRegistry {
+    /** File descriptors that tablets cannot take from logs, storage files and connections between nodes. */
+    private static final long RESERVED_DESCRIPTORS = 1024;
+
+    private static final int RECONNECTS_PER_MILLISECOND = 10;
+    private static final long MAX_STALL_NANOS = SECONDS.toNanos(2);
+
+    private final Set<StreamConnection> streams = ConcurrentHashMap.newKeySet();
+    private final Map<EventLoop, WriteScheduler> writeSchedulers = new ConcurrentHashMap<>();
+    private final AtomicInteger socketCount = new AtomicInteger();
+    private final long maxSocketCount;
+    private final long maxStreamCount;
+    private volatile boolean isDraining;
+    private volatile boolean isClusterReachable = true;
+
+    public ConnectionRegistry(int maxConnections) {
+        long descriptorLimit = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+        long availableDescriptors = descriptorLimit - Math.min(RESERVED_DESCRIPTORS, descriptorLimit / 2);
+        // The difference between the two limits is for checkpoint requests and probes.
+        maxSocketCount = Math.min(availableDescriptors, 2L * maxConnections + RESERVED_DESCRIPTORS);
+        maxStreamCount = Math.min(maxConnections, maxSocketCount - maxSocketCount / 50);
+    }
+
+    public int getStreamCount() {
+        return streams.size();
+    }
+
+    public boolean isAvailable() {
+        return isClusterReachable && !isDraining;
+    }
+
+    /** On losing the cluster, sends every tablet to another node. */
+    public void setClusterReachable(boolean isReachable) {
+        isClusterReachable = isReachable;
+        if (!isReachable) {
+            streams.forEach(StreamConnection::requestReconnect);
+        }
+    }
+
+    /** Refuses new streams and asks connected tablets to reconnect, paced. The result completes when all have closed. */
+    public CompletableFuture<Void> drainStreams() {
+        isDraining = true;
+        List<CompletableFuture<Void>> closures = new ArrayList<>();
+        for (StreamConnection stream : streams) {
+            var closure = new CompletableFuture<Void>();
+            stream.channel.closeFuture().addListener(ignored -> closure.complete(null));
+            stream.channel
+                    .eventLoop()
+                    .schedule(stream::requestReconnect, closures.size() / RECONNECTS_PER_MILLISECOND, MILLISECONDS);
+            closures.add(closure);
+        }
+        return CompletableFuture.allOf(closures.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Disconnects tablets that have stopped reading, to free their buffers. They resume from their positions. */
+    public void closeStalledStreams() {
+        ServiceException failure = GatewayError.LIMIT_EXCEEDED.createException(
+                "The node has reached maxBufferedBytes and this client is not reading.");
+        streams.stream()
+                .filter(stream -> stream.getStalledNanos() > MAX_STALL_NANOS)
+                .forEach(stream -> stream.failResponse(failure));
+    }
+
+    void checkClusterReachable() {
+        if (!isClusterReachable) {
+            throw GatewayError.GATEWAY_UNAVAILABLE.createException(
+                    "This node cannot reach its cluster. Retry at another node.");
+        }
+    }
+
+    void checkAvailable() {
+        checkClusterReachable();
+        if (isDraining) {
+            throw GatewayError.GATEWAY_UNAVAILABLE.createException("This node is draining. Retry at another node.");
+        }
+    }
+
+    /** Counts {@code channel} until it closes, and returns whether it is within the limit. */
+    boolean addSocket(Channel channel) {
+        channel.closeFuture().addListener(ignored -> socketCount.decrementAndGet());
+        return socketCount.incrementAndGet() <= maxSocketCount;
+    }
+
+    boolean allowsIdleSockets() {
+        return isAvailable() && socketCount.get() < maxSocketCount - maxSocketCount / 20;
+    }
+
+    void addStream(StreamConnection stream) {
+        // Adding before checking means that a concurrent drain either sees the stream or is seen here.
+        streams.add(stream);
+        try {
+            checkAvailable();
+            if (streams.size() > maxStreamCount) {
+                throw GatewayError.LIMIT_EXCEEDED.createException(
+                        "This node has its limit of %d sync streams, set by maxConnections or its file descriptors. Retry at another node."
+                                .formatted(maxStreamCount));
+            }
+        } catch (ServiceException e) {
+            streams.remove(stream);
+            throw e;
+        }
+    }
+
+    void removeStream(StreamConnection stream) {
+        streams.remove(stream);
+    }
+
+    WriteScheduler getWriteScheduler(EventLoop loop) {
+        return writeSchedulers.computeIfAbsent(loop, WriteScheduler::new);
+    }
+}

@@ -1,0 +1,105 @@
+package io.sentinelsync.gateway.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.auth.AuthenticatedUser;
+import io.sentinelsync.gateway.protocol.BodyEncoder;
+import io.sentinelsync.gateway.protocol.Compression;
+import io.sentinelsync.gateway.protocol.ContentNegotiation;
+import io.sentinelsync.gateway.protocol.Encoding;
+import io.sentinelsync.gateway.protocol.SyncLine;
+import java.util.List;
+
+/** A sync stream as one HTTP response, after which the connection closes. */
+final class HttpStreamConnection extends StreamConnection {
+    private static final int CRLF = ('\r' << 8) | '\n';
+    private static final int MAX_CHUNK_OVERHEAD = 12;
+
+    private final Encoding encoding;
+    private final Compression compression;
+    private final BodyEncoder bodyEncoder;
+    /** False for HTTP/1.0, which some reverse proxies use by default. */
+    private final boolean isChunked;
+
+    HttpStreamConnection(Channel channel, TransportContext context, AuthenticatedUser user, HttpRequest request) {
+        super(channel, context, user);
+        encoding = ContentNegotiation.selectEncoding(
+                String.join(",", request.headers().getAll(HttpHeaderNames.ACCEPT)));
+        compression = ContentNegotiation.selectCompression(
+                String.join(",", request.headers().getAll(HttpHeaderNames.ACCEPT_ENCODING)));
+        bodyEncoder = compression.createEncoder(encoding);
+        isChunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    }
+
+    @Override
+    public String describeTransport() {
+        return "HTTP, %s, %s".formatted(encoding, compression.getToken());
+    }
+
+    @Override
+    void writeResponseStart() {
+        var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        HttpResponses.addCommonHeaders(response)
+                .set(HttpHeaderNames.CONTENT_TYPE, encoding.getMediaType())
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                .set("x-accel-buffering", "no");
+        if (compression != Compression.IDENTITY) {
+            response.headers().set(HttpHeaderNames.CONTENT_ENCODING, compression.getToken());
+        }
+        HttpUtil.setTransferEncodingChunked(response, isChunked);
+        channel.writeAndFlush(response);
+        // The codec's buffers would be most of an idle connection's memory.
+        HttpRequestHandler.removeHttpHandlers(channel.pipeline());
+    }
+
+    @Override
+    List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk) {
+        return bodyEncoder.encodeLines(lines, isBulk);
+    }
+
+    @Override
+    ChannelFuture writeEncoded(List<Bytes> parts, int byteCount) {
+        ByteBuf chunk = channel.alloc().ioBuffer(byteCount + MAX_CHUNK_OVERHEAD);
+        if (isChunked) {
+            chunk.writeCharSequence(Integer.toHexString(byteCount), US_ASCII);
+            chunk.writeShort(CRLF);
+        }
+        for (Bytes part : parts) {
+            chunk.writeBytes(part.array(), part.offset(), part.length());
+        }
+        return channel.writeAndFlush(isChunked ? chunk.writeShort(CRLF) : chunk);
+    }
+
+    @Override
+    ChannelFuture writeResponseEnd() {
+        Bytes trailer = bodyEncoder.finishBody();
+        if (trailer.length() > 0) {
+            writeEncoded(List.of(trailer), trailer.length());
+        }
+        return writeEncoded(List.of(), 0);
+    }
+
+    @Override
+    ChannelFuture writeFailure(ServiceException failure, boolean isResponseStarted) {
+        if (isResponseStarted) {
+            // The protocol has no error line. The tablet learns the cause when it reconnects.
+            return channel.newSucceededFuture();
+        }
+        FullHttpResponse response = HttpResponses.createError(failure);
+        HttpUtil.setKeepAlive(response, false);
+        return channel.writeAndFlush(response);
+    }
+}

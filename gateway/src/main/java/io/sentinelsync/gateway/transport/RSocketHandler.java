@@ -1,0 +1,215 @@
+package io.sentinelsync.gateway.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.protocol.RSocketFrame;
+import io.sentinelsync.gateway.protocol.RequestParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Handles the client's frames on a WebSocket: one SETUP, then one stream request with its credits. */
+final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
+    private static final long REQUEST_TIMEOUT_SECONDS = 30;
+    private static final int MAX_DEFERRED_FRAMES = 8;
+
+    private final Channel channel;
+    private final String ruleSet;
+    private final TransportContext context;
+    private final UploadLimiter uploadLimiter;
+    private final Future<?> requestTimer;
+    private boolean hasBsonMetadata;
+    private boolean hasBsonData;
+    /** The frames that arrived while the token was being verified; null at other times. */
+    private @Nullable List<RSocketFrame> deferredFrames;
+
+    private @Nullable Future<?> lastReply;
+    private @Nullable Caller caller;
+    private @Nullable RSocketStreamConnection stream;
+
+    private RSocketHandler(Channel channel, String ruleSet, TransportContext context, UploadLimiter uploadLimiter) {
+        this.channel = channel;
+        this.ruleSet = ruleSet;
+        this.context = context;
+        this.uploadLimiter = uploadLimiter;
+        this.requestTimer = channel.eventLoop().schedule(() -> channel.close(), REQUEST_TIMEOUT_SECONDS, SECONDS);
+    }
+
+    /** Completes the WebSocket handshake. It declines permessage-deflate, which needs zlib state per connection. */
+    static void upgradeChannel(
+            Channel channel,
+            FullHttpRequest request,
+            String ruleSet,
+            TransportContext context,
+            UploadLimiter uploadLimiter) {
+        int maxBytes = context.limits().maxRequestBytes();
+        try {
+            new WebSocketServerHandshaker13(request.uri(), null, false, maxBytes).handshake(channel, request);
+        } catch (WebSocketHandshakeException e) {
+            throw GatewayError.INVALID_REQUEST.createException(
+                    "Expected POST or a WebSocket upgrade: " + e.getMessage());
+        }
+        channel.pipeline()
+                .replace(
+                        HttpRequestHandler.class,
+                        "rsocket",
+                        new RSocketHandler(channel, ruleSet, context, uploadLimiter));
+        channel.pipeline().addBefore("rsocket", "aggregator", new WebSocketFrameAggregator(maxBytes));
+    }
+
+    static WebSocketFrame createMessage(Channel channel, RSocketFrame frame) {
+        return new BinaryWebSocketFrame(frame.encode(channel.alloc()));
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext handlerContext) {
+        requestTimer.cancel(false);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext handlerContext, WebSocketFrame message) {
+        if (deferredFrames == null) {
+            uploadLimiter.releaseBytes();
+        }
+        if (message instanceof BinaryWebSocketFrame) {
+            runOrFail(0, () -> handleFrame(RSocketFrame.parse(Bytes.wrap(ByteBufUtil.getBytes(message.content())))));
+        } else if (message instanceof PingWebSocketFrame) {
+            sendReply(new PongWebSocketFrame(message.content().retain()));
+        } else if (!(message instanceof PongWebSocketFrame)) {
+            sendAndClose(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+        }
+    }
+
+    private void handleFrame(RSocketFrame frame) {
+        if (deferredFrames == null) {
+            runOrFail(frame.streamId(), () -> dispatchFrame(frame));
+        } else if (deferredFrames.size() < MAX_DEFERRED_FRAMES) {
+            deferredFrames.add(frame);
+        } else {
+            channel.close();
+        }
+    }
+
+    private void dispatchFrame(RSocketFrame frame) {
+        if (frame.type() == RSocketFrame.SETUP && caller == null) {
+            handleSetup(frame.parseSetup());
+        } else if (frame.type() == RSocketFrame.REQUEST_STREAM && caller != null && stream == null) {
+            openStream(caller, frame.streamId(), frame.parseDemand());
+        } else if (frame.type() == RSocketFrame.REQUEST_N && stream != null) {
+            stream.addCredit(frame.parseDemand().credit());
+        } else if (frame.type() == RSocketFrame.KEEPALIVE && caller != null) {
+            if (frame.hasFlag(RSocketFrame.FLAG_FOLLOWS)) {
+                sendReply(createMessage(channel, new RSocketFrame(0, RSocketFrame.KEEPALIVE, 0, frame.body())));
+            }
+        } else if (frame.type() == RSocketFrame.CANCEL || frame.type() == RSocketFrame.ERROR) {
+            sendAndClose(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+        } else {
+            throw GatewayError.INVALID_REQUEST.createException(
+                    "Unexpected RSocket frame type=%d. Send SETUP and then one REQUEST_STREAM."
+                            .formatted(frame.type()));
+        }
+    }
+
+    private void handleSetup(RSocketFrame.Setup setup) {
+        hasBsonMetadata = isBson(setup.metadataType());
+        hasBsonData = isBson(setup.dataType());
+        String token = parsePayload(setup.payload().metadata(), hasBsonMetadata)
+                .path("token")
+                .textValue();
+        List<RSocketFrame> frames = new ArrayList<>();
+        deferredFrames = frames;
+        context.authenticateCaller(ruleSet, token)
+                .whenCompleteAsync(
+                        (authenticated, failure) -> {
+                            if (failure != null) {
+                                failConnection(0, ServiceException.from(failure));
+                                return;
+                            }
+                            caller = authenticated;
+                            deferredFrames = null;
+                            uploadLimiter.releaseBytes();
+                            frames.forEach(this::handleFrame);
+                        },
+                        channel.eventLoop());
+    }
+
+    private void openStream(Caller authenticated, int streamId, RSocketFrame.Demand demand) {
+        String route = parsePayload(demand.payload().metadata(), hasBsonMetadata)
+                .path("path")
+                .asText();
+        if (!route.equals(RequestPath.SYNC_STREAM)) {
+            throw GatewayError.ROUTE_NOT_FOUND.createException(
+                    "Expected the metadata path %s.".formatted(RequestPath.SYNC_STREAM));
+        }
+        requestTimer.cancel(false);
+        stream = new RSocketStreamConnection(channel, context, authenticated.user(), streamId);
+        stream.addCredit(demand.credit());
+        stream.openSession(authenticated, parsePayload(demand.payload().data(), hasBsonData));
+    }
+
+    private static boolean isBson(String mediaType) {
+        return switch (mediaType) {
+            case "application/bson" -> true;
+            case "application/json" -> false;
+            default ->
+                throw GatewayError.UNSUPPORTED_MEDIA_TYPE.createException(
+                        "Expected the MIME type application/json or application/bson, found %s.".formatted(mediaType));
+        };
+    }
+
+    private static JsonNode parsePayload(Bytes payload, boolean isBson) {
+        return isBson ? RequestParser.parseBson(payload.toArray()) : RequestParser.parseJson(payload.toArray());
+    }
+
+    private void runOrFail(int streamId, Runnable step) {
+        try {
+            step.run();
+        } catch (ServiceException e) {
+            failConnection(
+                    streamId,
+                    ServiceException.hasCode(e, CoreError.MALFORMED_DATA)
+                            ? GatewayError.INVALID_REQUEST.createException(
+                                    "The RSocket frame is truncated: " + e.getMessage())
+                            : e);
+        }
+    }
+
+    private void failConnection(int streamId, ServiceException failure) {
+        context.metrics().recordFailure(failure);
+        sendAndClose(createMessage(channel, RSocketFrame.createError(streamId, failure)));
+    }
+
+    /** Keeps one reply in flight, so that a client which does not read cannot fill the socket's queue. */
+    private void sendReply(WebSocketFrame reply) {
+        if (lastReply == null || lastReply.isDone()) {
+            lastReply = channel.writeAndFlush(reply);
+        } else {
+            reply.release();
+        }
+    }
+
+    private void sendAndClose(WebSocketFrame message) {
+        channel.writeAndFlush(message);
+        channel.close();
+    }
+}

@@ -1,0 +1,94 @@
+package io.sentinelsync.gateway.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.auth.AuthenticatedUser;
+import io.sentinelsync.gateway.protocol.Compression;
+import io.sentinelsync.gateway.protocol.Encoding;
+import io.sentinelsync.gateway.protocol.RSocketFrame;
+import io.sentinelsync.gateway.protocol.SyncLine;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+
+/** A sync stream as an RSocket request-stream. Each BSON line consumes one of the client's credits. */
+final class RSocketStreamConnection extends StreamConnection {
+    private record PendingWrite(Iterator<Bytes> lines, ChannelPromise promise) {}
+
+    private final int streamId;
+    private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>(2);
+    private long credit;
+
+    RSocketStreamConnection(Channel channel, TransportContext context, AuthenticatedUser user, int streamId) {
+        super(channel, context, user);
+        this.streamId = streamId;
+        channel.closeFuture().addListener(ignored -> writePendingLines());
+    }
+
+    @Override
+    public String describeTransport() {
+        return "WebSocket, BSON";
+    }
+
+    void addCredit(int lineCount) {
+        credit = Math.min(credit + lineCount, Integer.MAX_VALUE);
+        writePendingLines();
+    }
+
+    @Override
+    void writeResponseStart() {}
+
+    @Override
+    List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk) {
+        return Compression.IDENTITY.createEncoder(Encoding.BSON).encodeLines(lines, isBulk);
+    }
+
+    @Override
+    ChannelFuture writeEncoded(List<Bytes> parts, int byteCount) {
+        ChannelPromise promise = channel.newPromise();
+        pendingWrites.add(new PendingWrite(parts.iterator(), promise));
+        writePendingLines();
+        return promise;
+    }
+
+    @Override
+    ChannelFuture writeResponseEnd() {
+        return channel.writeAndFlush(createPayload(RSocketFrame.FLAG_COMPLETE, Bytes.EMPTY));
+    }
+
+    @Override
+    ChannelFuture writeFailure(ServiceException failure, boolean isResponseStarted) {
+        return channel.writeAndFlush(
+                RSocketHandler.createMessage(channel, RSocketFrame.createError(streamId, failure)));
+    }
+
+    /** On a closed channel it ignores credit, so that every pending write fails and releases its bytes. */
+    private void writePendingLines() {
+        while (!pendingWrites.isEmpty() && (credit > 0 || !channel.isActive())) {
+            credit--;
+            PendingWrite write = pendingWrites.element();
+            Bytes line = write.lines().next();
+            while (line.length() > RSocketFrame.MAX_BODY_BYTES) {
+                channel.write(createPayload(
+                        RSocketFrame.FLAG_NEXT | RSocketFrame.FLAG_FOLLOWS,
+                        line.slice(0, RSocketFrame.MAX_BODY_BYTES)));
+                line = line.slice(RSocketFrame.MAX_BODY_BYTES, line.length() - RSocketFrame.MAX_BODY_BYTES);
+            }
+            channel.write(
+                    createPayload(RSocketFrame.FLAG_NEXT, line),
+                    write.lines().hasNext()
+                            ? channel.newPromise()
+                            : pendingWrites.remove().promise());
+        }
+        channel.flush();
+    }
+
+    private WebSocketFrame createPayload(int flags, Bytes data) {
+        return RSocketHandler.createMessage(channel, new RSocketFrame(streamId, RSocketFrame.PAYLOAD, flags, data));
+    }
+}

@@ -1,0 +1,60 @@
+package io.sentinelsync.gateway.transport;
+
+import com.google.common.primitives.Ints;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.CodecException;
+import io.netty.handler.ssl.SslContext;
+import io.sentinelsync.cluster.rpc.TlsFiles;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.gateway.GatewayError;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds the pipeline of each accepted socket. */
+public final class SocketInitializer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SocketInitializer.class);
+
+    private final TransportContext context;
+    private final @Nullable SslContext sslContext;
+    private final Executor handshakeExecutor;
+    private final Semaphore uploadPermits;
+
+    /** {@code handshakeExecutor} runs the public-key operations of TLS handshakes. */
+    public SocketInitializer(TransportContext context, @Nullable TlsFiles tls, Executor handshakeExecutor) {
+        this.context = context;
+        this.sslContext = tls == null ? null : tls.createServerContext();
+        this.handshakeExecutor = handshakeExecutor;
+        this.uploadPermits = new Semaphore(Ints.saturatedCast(
+                1 + context.limits().maxBufferedBytes() / context.limits().maxRequestBytes()));
+    }
+
+    public void initializeChannel(Channel channel) {
+        if (!context.connections().addSocket(channel)) {
+            context.metrics().recordError(GatewayError.LIMIT_EXCEEDED);
+            channel.close();
+            return;
+        }
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), handshakeExecutor));
+        }
+        HttpRequestHandler.addHttpHandlers(channel, context, new UploadLimiter(uploadPermits, context.metrics()));
+        channel.pipeline().addLast(new CloseOnException());
+    }
+
+    private static final class CloseOnException extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+            // Resets and malformed input are routine on a public port.
+            if (!(cause instanceof IOException || cause instanceof CodecException)) {
+                LOGGER.error("[{}] Closing a tablet's connection.", CoreError.INTERNAL_ERROR, cause);
+            }
+            handlerContext.close();
+        }
+    }
+}

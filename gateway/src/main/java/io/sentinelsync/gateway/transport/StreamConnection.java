@@ -1,0 +1,256 @@
+package io.sentinelsync.gateway.transport;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Ints;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.auth.AuthenticatedUser;
+import io.sentinelsync.gateway.protocol.RequestParser;
+import io.sentinelsync.gateway.protocol.StreamRequest;
+import io.sentinelsync.gateway.protocol.SyncLine;
+import io.sentinelsync.gateway.sync.Session;
+import io.sentinelsync.gateway.sync.SessionOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a sync stream's socket that all transports share: the queue of lines, backpressure, keepalives and token
+ * expiry. Subclasses add framing. Methods run on the channel's event loop unless they say otherwise.
+ */
+abstract class StreamConnection implements SessionOutput {
+    private static final int MAX_UNSENT_BYTES = 64 * 1024;
+    /** Larger batches are encoded and compressed by a worker, so that the event loop stays free for confirmations. */
+    private static final int MAX_INLINE_BULK_BYTES = 8 * 1024;
+
+    private static final int MAX_INLINE_LIVE_BYTES = 128 * 1024;
+    private static final long MIN_KEEPALIVE_MILLIS = 12_000;
+    private static final long MAX_KEEPALIVE_MILLIS = 22_000;
+    /** Keepalives that are due in the same slot share one wake-up of the event loop. */
+    private static final long TIMER_SLOT_MILLIS = 20;
+
+    private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
+
+    private static final class Batch {
+        final List<SyncLine> lines = new ArrayList<>(4);
+        final long queuedAtNanos = System.nanoTime();
+        int estimatedSize;
+        boolean isBulk;
+        boolean isConfirmation;
+    }
+
+    final Channel channel;
+    private final TransportContext context;
+    private final WriteScheduler writeScheduler;
+    private final long expiresAtMillis;
+    private final AtomicInteger unsentBytes = new AtomicInteger();
+    private volatile long progressAtNanos;
+    /** Guarded by this object's monitor. */
+    private @Nullable Batch queuedBatch;
+
+    private @Nullable Session session;
+    private @Nullable Future<?> keepaliveTimer;
+    private boolean isStarted;
+    private boolean isEncoding;
+    private boolean isExpired;
+
+    StreamConnection(Channel channel, TransportContext context, AuthenticatedUser user) {
+        this.channel = channel;
+        this.context = context;
+        this.writeScheduler = context.connections().getWriteScheduler(channel.eventLoop());
+        this.expiresAtMillis = user.expiresAtMillis();
+    }
+
+    abstract void writeResponseStart();
+
+    /** Returns the bytes of {@code lines}. Runs on a worker if {@code isBulk}; calls never overlap. */
+    abstract List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk);
+
+    /** Frames and flushes the result of {@link #encodeLines}, which has {@code byteCount} bytes. */
+    abstract ChannelFuture writeEncoded(List<Bytes> parts, int byteCount);
+
+    abstract ChannelFuture writeResponseEnd();
+
+    abstract ChannelFuture writeFailure(ServiceException failure, boolean isResponseStarted);
+
+    /** Opens the session, unless the channel has closed. Throws if the node refuses the connection. */
+    final void openSession(Caller caller, JsonNode requestBody) {
+        StreamRequest request =
+                RequestParser.parseStreamRequest(requestBody, caller.user().claimsJson());
+        if (!channel.isActive()) {
+            return;
+        }
+        context.connections().addStream(this);
+        Session opened = caller.hub().openSession(caller.user().computeUserKey(), request, this);
+        session = opened;
+        channel.closeFuture().addListener(ignored -> {
+            context.connections().removeStream(this);
+            if (keepaliveTimer != null) {
+                keepaliveTimer.cancel(false);
+            }
+            opened.close();
+        });
+    }
+
+    @Override
+    public final void startResponse() {
+        channel.eventLoop().execute(this::ensureStarted);
+    }
+
+    @Override
+    public final void sendLines(List<SyncLine> lines, Priority priority) {
+        int size = 0;
+        for (SyncLine line : lines) {
+            size += line.estimateSize();
+        }
+        if (unsentBytes.get() == 0) {
+            progressAtNanos = System.nanoTime();
+        }
+        unsentBytes.addAndGet(size);
+        context.sendBudget().addBytes(size);
+        synchronized (this) {
+            if (queuedBatch == null) {
+                queuedBatch = new Batch();
+            }
+            queuedBatch.lines.addAll(lines);
+            queuedBatch.estimatedSize += size;
+            queuedBatch.isBulk |= priority == Priority.BULK;
+            queuedBatch.isConfirmation |= priority == Priority.CONFIRMATION;
+        }
+        writeScheduler.scheduleWrite(this, priority == Priority.CONFIRMATION);
+    }
+
+    @Override
+    public final boolean isWritable() {
+        return unsentBytes.get() < MAX_UNSENT_BYTES;
+    }
+
+    @Override
+    public final void failResponse(ServiceException failure) {
+        context.metrics().recordFailure(failure);
+        channel.eventLoop().execute(() -> {
+            writeFailure(failure, isStarted).addListener(ChannelFutureListener.CLOSE);
+            scheduleClose();
+        });
+    }
+
+    /** Makes the SDK reconnect without its retry delay, which it would apply if the server closed first. Thread-safe. */
+    final void requestReconnect() {
+        sendLines(List.of(new SyncLine.TokenExpiry(1)), Priority.LIVE);
+        scheduleClose();
+    }
+
+    /** Returns the time for which lines have been waiting with no write completing, or 0. Thread-safe. */
+    final long getStalledNanos() {
+        return unsentBytes.get() == 0 ? 0 : System.nanoTime() - progressAtNanos;
+    }
+
+    final void writeQueuedLines() {
+        Batch batch = isEncoding ? null : takeQueuedBatch();
+        if (batch == null) {
+            return;
+        }
+        if (batch.estimatedSize <= (batch.isBulk ? MAX_INLINE_BULK_BYTES : MAX_INLINE_LIVE_BYTES)) {
+            writeBatch(batch, () -> encodeLines(batch.lines, false));
+            return;
+        }
+        isEncoding = true;
+        var encoded = CompletableFuture.supplyAsync(() -> encodeLines(batch.lines, true), context.encodingExecutor());
+        encoded.whenCompleteAsync(
+                (parts, failure) -> {
+                    isEncoding = false;
+                    writeBatch(batch, encoded::join);
+                    writeQueuedLines();
+                },
+                channel.eventLoop());
+    }
+
+    private synchronized @Nullable Batch takeQueuedBatch() {
+        Batch batch = queuedBatch;
+        queuedBatch = null;
+        return batch;
+    }
+
+    private void writeBatch(Batch batch, Supplier<List<Bytes>> encoder) {
+        // The listener captures values instead of the batch, so that a slow reader does not keep its lines in memory.
+        int estimatedSize = batch.estimatedSize;
+        try {
+            ensureStarted();
+            List<Bytes> parts = encoder.get();
+            int byteCount = 0;
+            for (Bytes part : parts) {
+                byteCount += part.length();
+            }
+            context.metrics().recordWrite(batch.lines, byteCount);
+            boolean isLast = isExpired && batch.lines.contains(new SyncLine.TokenExpiry(0));
+            writeEncoded(parts, byteCount).addListener(write -> {
+                releaseBytes(estimatedSize);
+                if (!write.isSuccess()) {
+                    channel.close();
+                } else if (isLast) {
+                    writeResponseEnd().addListener(ChannelFutureListener.CLOSE);
+                }
+            });
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // Direct memory can run out while the heap is healthy. Only this connection has lost lines.
+            releaseBytes(estimatedSize);
+            channel.pipeline().fireExceptionCaught(e);
+        }
+        if (batch.isConfirmation) {
+            context.metrics().recordSocketStage(batch.queuedAtNanos);
+        }
+    }
+
+    private void releaseBytes(int byteCount) {
+        progressAtNanos = System.nanoTime();
+        context.sendBudget().addBytes(-byteCount);
+        int previous = unsentBytes.getAndAdd(-byteCount);
+        if (previous >= MAX_UNSENT_BYTES && previous - byteCount < MAX_UNSENT_BYTES && session != null) {
+            session.resume();
+        }
+    }
+
+    private void ensureStarted() {
+        if (!isStarted && channel.isActive()) {
+            isStarted = true;
+            writeResponseStart();
+            scheduleKeepalive();
+        }
+    }
+
+    /** The interval is random, so that tablets which connected together spread out. It is below the SDKs' 30 s refresh margin. */
+    private void scheduleKeepalive() {
+        long nowMillis = System.currentTimeMillis();
+        long dueMillis = nowMillis + ThreadLocalRandom.current().nextLong(MIN_KEEPALIVE_MILLIS, MAX_KEEPALIVE_MILLIS);
+        dueMillis = Math.min(dueMillis - dueMillis % TIMER_SLOT_MILLIS, expiresAtMillis);
+        keepaliveTimer = channel.eventLoop().schedule(this::sendKeepalive, dueMillis - nowMillis, MILLISECONDS);
+    }
+
+    private void sendKeepalive() {
+        int remainingSeconds =
+                Ints.saturatedCast(Math.max(0, MILLISECONDS.toSeconds(expiresAtMillis - System.currentTimeMillis())));
+        sendLines(List.of(new SyncLine.TokenExpiry(remainingSeconds)), Priority.LIVE);
+        if (remainingSeconds > 0) {
+            scheduleKeepalive();
+        } else {
+            isExpired = true;
+            requireNonNull(session).close();
+            scheduleClose();
+        }
+    }
+
+    private void scheduleClose() {
+        channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_MILLIS, MILLISECONDS);
+    }
+}
