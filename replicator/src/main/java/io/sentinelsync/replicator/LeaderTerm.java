@@ -1,0 +1,233 @@
+package io.sentinelsync.replicator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.raft.RaftError;
+import io.sentinelsync.cluster.raft.ReplicatedLog;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.replicator.ReplicatorRpc.MemberProbe;
+import io.sentinelsync.replicator.leader.ReplicatorContext;
+import io.sentinelsync.replicator.leader.StreamLeader;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.protocol.StreamHealth;
+import io.sentinelsync.replicator.protocol.StreamProtocol;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a member does while it leads: it keeps a {@link StreamLeader} running, tells it about metadata, other streams and
+ * the disk, and hands over when the source is unreachable. Only {@link #getHealth} may be called outside the stream's
+ * executor.
+ */
+final class LeaderTerm implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
+    private static final long SUPERVISION_PERIOD_MILLIS = 250;
+    private static final int PERIODS_PER_RULE_SET_PROBE = 4;
+    private static final long HANDOVER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
+
+    private final ReplicatorContext context;
+    private final ClusterContext cluster;
+    private final StreamMember member;
+    private final StreamRecord stream;
+    private final ReplicatedLog log;
+    private final ScheduledExecutorService executor;
+    private final StreamMeters meters;
+    private final Future<?> supervision;
+    private volatile @Nullable StreamLeader leader;
+    private volatile @Nullable Reason failure;
+    private volatile long diskBytes;
+    private long failedAtIndex;
+    private long periodCount;
+    private boolean isStallReported;
+    private CompletableFuture<?> handover = CompletableFuture.allOf();
+    private CompletableFuture<?> ruleSetProbe = CompletableFuture.allOf();
+
+    LeaderTerm(
+            ReplicatorContext context,
+            StreamMember member,
+            StreamRecord stream,
+            ReplicatedLog log,
+            ScheduledExecutorService executor) {
+        this.context = context;
+        this.member = member;
+        this.stream = stream;
+        this.log = log;
+        this.executor = executor;
+        cluster = context.cluster();
+        meters = new StreamMeters(
+                cluster.getMeterRegistry(), stream, member::getState, this::getHealth, () -> diskBytes);
+        supervision =
+                executor.scheduleWithFixedDelay(this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
+    }
+
+    StreamHealth getHealth() {
+        StreamLeader current = leader;
+        Reason lastFailure = failure;
+        return lastFailure != null || current == null ? new StreamHealth(lastFailure, 0, 0, 0) : current.getHealth();
+    }
+
+    CompletableFuture<Boolean> requestResnapshot() {
+        StreamLeader current = leader;
+        if (current == null) {
+            throw StatusReporter.createNoLeaderError(stream.id());
+        }
+        var result = new CompletableFuture<Boolean>();
+        current.getTermination()
+                .whenComplete((unused, cause) ->
+                        result.completeExceptionally(StatusReporter.createNoLeaderError(stream.id())));
+        current.callProtocol((protocol, nowNanos) -> {
+            if (protocol.isRetired()) {
+                result.completeExceptionally(
+                        new ServiceException(ReplicatorError.STREAM_RETIRED, StreamProtocol.RETIREMENT.message()));
+            } else {
+                protocol.requestResnapshot(() -> result.complete(true), nowNanos);
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public void close() {
+        supervision.cancel(false);
+        meters.close();
+        stopLeader();
+    }
+
+    private void superviseLeader() {
+        try {
+            StreamLeader current = leader;
+            if (current == null) {
+                current = member.createLeader(log);
+                leader = current;
+            } else if (current.getTermination().isDone()) {
+                current.getTermination().join();
+            }
+            if (member.getState().head().position().index() > failedAtIndex) {
+                failure = null;
+            }
+            updateProtocol(current);
+            if (periodCount++ % PERIODS_PER_RULE_SET_PROBE == 0 && ruleSetProbe.isDone()) {
+                ruleSetProbe = probeRuleSet(current);
+            }
+            if (current.getHealth().sourceSilenceNanos() >= HANDOVER_SILENCE_NANOS
+                    && !member.canLead()
+                    && handover.isDone()) {
+                handover = transferLeadership();
+            }
+        } catch (RuntimeException | Error e) {
+            handleFailure(ServiceException.unwrapFailure(e));
+        }
+        reportStall();
+    }
+
+    private void updateProtocol(StreamLeader current) {
+        MetadataSnapshot metadata = cluster.getMetadata().getSnapshot();
+        boolean isSealRequested = metadata.get(StreamRecord.TABLE.getKey(stream.id()))
+                .map(StreamRecord::sealRequested)
+                .orElse(false);
+        long floorId = metadata.get(RuleSetRecord.TABLE.getKey(stream.ruleSet()))
+                .map(RuleSetRecord::floorCheckpointId)
+                .orElse(0L);
+        diskBytes = log.getLogBytes() + member.getIndexBytes();
+        boolean isStorageLagging = member.isStorageLagging();
+        current.callProtocol((protocol, nowNanos) -> {
+            protocol.observeRuleSet(floorId, 0);
+            protocol.setSuspension(checkDiskQuota());
+            protocol.setScansPaused(isStorageLagging);
+            // The head of a sealed stream becomes the rule set's floor, so it must not be from before a lost suffix.
+            if (isSealRequested
+                    && (!log.isRecoveryUnverified() || member.getState().head().checkpointId() == 0)) {
+                protocol.sealStream(nowNanos);
+            }
+        });
+    }
+
+    private @Nullable Reason checkDiskQuota() {
+        long quotaBytes = context.settings().diskQuotaBytes();
+        return diskBytes < quotaBytes
+                ? null
+                : Reason.of(ReplicatorError.DISK_QUOTA_EXCEEDED, """
+                        The stream's log and index use diskBytes=%d of diskQuotaBytes=%d, so it has stopped reading the \
+                        source. Remedy: restore the storage nodes that retain the log, or raise the quota.\
+                        """.formatted(diskBytes, quotaBytes));
+    }
+
+    /** Best effort: a stream never waits for another stream of its rule set. */
+    private CompletableFuture<?> probeRuleSet(StreamLeader current) {
+        return CompletableFuture.allOf(cluster.getMetadata().getSnapshot().list(StreamRecord.TABLE).stream()
+                .filter(other ->
+                        other.ruleSet().equals(stream.ruleSet()) && !other.id().equals(stream.id()))
+                .map(other -> ReplicatorRpc.callMembers(cluster, other.id(), ReplicatorRpc.PROBE_MEMBER, probe -> false)
+                        .thenAcceptAsync(
+                                probes -> current.callProtocol((protocol, nowNanos) ->
+                                        probes.forEach(probe -> protocol.observeRuleSet(0, probe.checkpointId()))),
+                                executor))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<?> transferLeadership() {
+        Predicate<MemberProbe> isSuccessor =
+                probe -> probe.canLead() && !probe.nodeId().equals(cluster.getNodeId());
+        return ReplicatorRpc.callMembers(cluster, stream.id(), ReplicatorRpc.PROBE_MEMBER, isSuccessor)
+                .thenCompose(probes -> probes.stream()
+                        .filter(isSuccessor)
+                        .findFirst()
+                        .map(probe -> transferLeadership(probe.nodeId()))
+                        .orElseGet(CompletableFuture::allOf));
+    }
+
+    private CompletableFuture<Void> transferLeadership(NodeId successor) {
+        String message =
+                "The node %s cannot reach the source and has handed the stream to %s. Remedy: check its network."
+                        .formatted(cluster.getNodeId(), successor);
+        return log.transferLeadership(successor)
+                .thenRun(() ->
+                        context.recordEvent(stream.id(), Reason.of(ReplicatorError.LEADERSHIP_TRANSFERRED, message)));
+    }
+
+    /** The next period starts a new leader from the applied state. Entries still in flight cannot corrupt it (I3). */
+    private void handleFailure(Throwable cause) {
+        stopLeader();
+        if (cause instanceof Error) {
+            cluster.reportFatalError(cause);
+        } else if (!ServiceException.hasCode(cause, RaftError.NOT_LEADER) && log.isLeader()) {
+            if (failure == null) {
+                LOGGER.error(
+                        "{}: The leader of streamId={} restarts.", ReplicatorError.STREAM_FAILED, stream.id(), cause);
+            }
+            failure = Reason.of(
+                    ReplicatorError.STREAM_FAILED, "The stream's leader failed and restarts from the log: " + cause);
+            failedAtIndex = member.getState().head().position().index();
+        }
+    }
+
+    private void stopLeader() {
+        StreamLeader current = leader;
+        if (current != null) {
+            leader = null;
+            current.close();
+        }
+    }
+
+    private void reportStall() {
+        Reason stall = getHealth().stall();
+        if (stall != null && !isStallReported) {
+            context.recordEvent(
+                    stream.id(), Reason.of(ReplicatorError.STREAM_STALLED, stall.code() + ": " + stall.message()));
+        } else if (stall == null && isStallReported) {
+            context.recordEvent(
+                    stream.id(), Reason.of(ReplicatorError.STREAM_RESUMED, "The stream is no longer stalled."));
+        }
+        isStallReported = stall != null;
+    }
+}

@@ -1,0 +1,36 @@
+package io.sentinelsync.replicator;
+
+import io.sentinelsync.core.ErrorCode;
+
+/** Codes of the replicator's errors, events and status reasons. A lost resume token has a {@code SourceError} code. */
+public enum ReplicatorError implements ErrorCode {
+    FIRST_SNAPSHOT,
+    SNAPSHOT_COMPLETED,
+    RESNAPSHOT_REQUESTED,
+    /** The source accepted the resume token but did not repeat the events that the stream had applied. */
+    RESUME_MISMATCH,
+    /** The sentinel's counter skipped a value, so the change stream omitted events. */
+    SENTINEL_GAP,
+    SENTINEL_DAMAGED,
+    SENTINEL_EPOCH_CHANGED,
+    /** The source reported a drop, a rename or an invalidation. */
+    CHANGE_STREAM_INVALIDATED,
+    /** Polling found a drop or a rename that the source did not report. */
+    COLLECTION_REPLACED,
+    BARRIER_TIMEOUT,
+    /** The servers that answer scans are behind the change stream. */
+    SOURCE_READ_STALE,
+    LOG_COMMIT_TIMEOUT,
+    DISK_QUOTA_EXCEEDED,
+    STREAM_STALLED,
+    STREAM_RESUMED,
+    STREAM_RETIRED,
+    /** No member leads the stream, or the asked node is not a member. */
+    STREAM_UNAVAILABLE,
+    /** The leader's pipeline failed and restarts from the log. */
+    STREAM_FAILED,
+    /** The log may have lost a suffix, and no checkpoint has been published at a new barrier since (I9). */
+    STREAM_RECOVERING,
+    LEADERSHIP_TRANSFERRED,
+    DOCUMENT_INDEX_CORRUPTED
+}

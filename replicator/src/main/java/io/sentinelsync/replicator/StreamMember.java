@@ -1,0 +1,189 @@
+package io.sentinelsync.replicator;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.cluster.feed.FeedPublisher;
+import io.sentinelsync.cluster.feed.FeedServer;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.raft.ReplicatedLog;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.replicator.index.RocksIndex;
+import io.sentinelsync.replicator.leader.NodeResources;
+import io.sentinelsync.replicator.leader.ReplicatorContext;
+import io.sentinelsync.replicator.leader.StreamLeader;
+import io.sentinelsync.replicator.leader.StreamSource;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.LogFeedSource;
+import io.sentinelsync.replicator.log.StreamStateMachine;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** This node's member of one stream: its document index, log and feeds, and a {@link LeaderTerm} while it leads. */
+final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
+    private final ReplicatorContext context;
+    private final StreamRecord stream;
+    private final RocksIndex index;
+    private final StreamStateMachine stateMachine;
+    private final StatusReporter statusReporter;
+    private final Supplier<StreamSource> source;
+    private final FeedPublisher publisher;
+    private final ScheduledThreadPoolExecutor executor;
+    private volatile @Nullable ReplicatedLog log;
+    private volatile @Nullable LeaderTerm term;
+    private boolean isLeader;
+
+    static StreamMember open(
+            ReplicatorContext context,
+            FeedServer feedServer,
+            RocksIndex index,
+            StreamRecord stream,
+            StreamPlacement placement) {
+        StreamMember member;
+        try {
+            member = new StreamMember(context, feedServer, index, stream);
+        } catch (RuntimeException e) {
+            index.close();
+            throw e;
+        }
+        try {
+            member.log = placement.openLog(
+                    context.cluster().getRaftHost(), context.cluster().getNodeId(), member.stateMachine);
+        } catch (RuntimeException e) {
+            member.close();
+            throw e;
+        }
+        // A follower compiles the rules now so that a takeover does not wait for it. A leader reports any failure.
+        member.executor.submit(member.source::get);
+        member.executor.execute(member::startTermIfLeader);
+        return member;
+    }
+
+    private StreamMember(ReplicatorContext context, FeedServer feedServer, RocksIndex index, StreamRecord stream) {
+        this.context = context;
+        this.stream = stream;
+        this.index = index;
+        ReplicatorSettings settings = context.settings();
+        long maxLogBytes = Math.min(settings.maxLogBytes(), settings.diskQuotaBytes() / 2);
+        stateMachine =
+                new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
+        statusReporter = new StatusReporter(stream.id(), context.cluster().getNodeId(), index);
+        source = Suppliers.memoize(() -> new StreamSource(context, stream));
+        executor = new ScheduledThreadPoolExecutor(1, NodeResources.createThreadFactory("stream-" + stream.id()));
+        publisher = feedServer.addStream(
+                stream.id(), new LogFeedSource(() -> getState().head(), () -> Optional.ofNullable(log)));
+    }
+
+    AppliedState getState() {
+        return stateMachine.getState();
+    }
+
+    /** Reads the index, so it must not be called on an I/O thread. */
+    StreamStatus buildStatus() {
+        LeaderTerm current = term;
+        ReplicatedLog openLog = log;
+        return statusReporter.buildStatus(
+                getState(), current == null ? null : current.getHealth(), openLog == null ? 0 : openLog.getLogBytes());
+    }
+
+    CompletableFuture<Boolean> requestResnapshot() {
+        return CompletableFuture.allOf()
+                .thenComposeAsync(
+                        unused -> Optional.ofNullable(term)
+                                .orElseThrow(() -> StatusReporter.createNoLeaderError(stream.id()))
+                                .requestResnapshot(),
+                        executor);
+    }
+
+    StreamLeader createLeader(ReplicatedLog openLog) {
+        return new StreamLeader(context, stream, source.get(), openLog, stateMachine, index, executor);
+    }
+
+    long getIndexBytes() {
+        return index.getDiskBytes();
+    }
+
+    boolean isIndexCorrupted() {
+        return index.isCorrupted();
+    }
+
+    boolean isStorageLagging() {
+        return stateMachine
+                .getRetention()
+                .isStorageLagging(getFlushedIndexes(context.cluster().getLiveness()::isAlive));
+    }
+
+    @Override
+    public void publishEntry(FeedEntry entry) {
+        publisher.publishEntry(entry);
+    }
+
+    @Override
+    public void resetHead(StreamHead head) {
+        publisher.resetHead(head);
+    }
+
+    @Override
+    public Collection<Long> getFlushedIndexes() {
+        return getFlushedIndexes(nodeId -> true);
+    }
+
+    private List<Long> getFlushedIndexes(Predicate<NodeId> filter) {
+        Map<NodeId, Long> reported = publisher.getFlushedIndexes();
+        return context.cluster().getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.STORAGE) && filter.test(node.id()))
+                .map(node -> reported.getOrDefault(node.id(), 0L))
+                .toList();
+    }
+
+    @Override
+    public boolean canLead() {
+        return context.source().isReachable();
+    }
+
+    @Override
+    public void onLeadershipChanged(boolean isNowLeader) {
+        executor.execute(() -> {
+            LeaderTerm ended = term;
+            if (ended != null) {
+                term = null;
+                ended.close();
+            }
+            isLeader = isNowLeader;
+            startTermIfLeader();
+        });
+    }
+
+    /** Keeps the files of the log and the index. */
+    @Override
+    public void close() {
+        ReplicatedLog openLog = log;
+        if (openLog != null) {
+            openLog.close();
+        }
+        onLeadershipChanged(false);
+        executor.shutdown();
+        Uninterruptibles.awaitTerminationUninterruptibly(executor);
+        publisher.close();
+        stateMachine.close();
+    }
+
+    /** Leadership can begin before {@code openLog} returns, so both events lead here. */
+    private void startTermIfLeader() {
+        ReplicatedLog openLog = log;
+        if (isLeader && openLog != null && term == null) {
+            term = new LeaderTerm(context, this, stream, openLog, executor);
+        }
+    }
+}

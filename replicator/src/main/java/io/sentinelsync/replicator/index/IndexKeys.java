@@ -1,0 +1,80 @@
+package io.sentinelsync.replicator.index;
+
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.DocumentKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+
+/**
+ * The keys of a stream's index. A document's key is a type byte, the collection name, a zero byte and the canonical
+ * {@code _id}, so the keys of a collection are adjacent and in the source's order.
+ */
+public final class IndexKeys {
+    private static final byte STATE = 0;
+    private static final byte DOCUMENT = 1;
+    private static final byte REJECTION = 2;
+
+    public static final Bytes APPLIED_STATE = Bytes.wrap(new byte[] {STATE, 0});
+    public static final Bytes SCAN_PLAN = Bytes.wrap(new byte[] {STATE, 1});
+    public static final Bytes LOG_OFFSETS = Bytes.wrap(new byte[] {STATE, 2});
+
+    private static final Bytes DOCUMENTS_START = Bytes.wrap(new byte[] {DOCUMENT});
+    public static final Bytes REJECTIONS_START = Bytes.wrap(new byte[] {REJECTION});
+    public static final Bytes REJECTIONS_END = Bytes.wrap(new byte[] {REJECTION + 1});
+
+    private IndexKeys() {}
+
+    public static Bytes encodeDocumentKey(String collection, DocumentKey key) {
+        Bytes name = Bytes.fromUtf8(collection);
+        return new BinaryWriter(2 + name.length() + key.bytes().length())
+                .writeByte(DOCUMENT)
+                .writeRaw(name)
+                .writeByte(0)
+                .writeRaw(key.bytes())
+                .toBytes();
+    }
+
+    /** Returns the key that holds the cause of the rejection of the document at {@code indexKey}. */
+    public static Bytes toRejectionKey(Bytes indexKey) {
+        return new BinaryWriter(indexKey.length())
+                .writeByte(REJECTION)
+                .writeRaw(indexKey.slice(1, indexKey.length() - 1))
+                .toBytes();
+    }
+
+    public static Bytes getSuccessor(Bytes indexKey) {
+        return encodeDocumentKey(
+                decodeCollection(indexKey), decodeDocumentKey(indexKey).getSuccessor());
+    }
+
+    public static String decodeCollection(Bytes indexKey) {
+        return indexKey.slice(1, findSeparator(indexKey) - 1).toUtf8();
+    }
+
+    public static DocumentKey decodeDocumentKey(Bytes indexKey) {
+        int start = findSeparator(indexKey) + 1;
+        return new DocumentKey(indexKey.slice(start, indexKey.length() - start));
+    }
+
+    /** Returns the collections that have documents in {@code index}, with one seek for each. */
+    public static List<String> listCollections(IndexReader index) {
+        List<String> collections = new ArrayList<>();
+        NavigableMap<Bytes, Bytes> first = index.readRange(DOCUMENTS_START, REJECTIONS_START, 1);
+        while (!first.isEmpty()) {
+            String collection = decodeCollection(first.firstKey());
+            collections.add(collection);
+            first = index.readRange(encodeDocumentKey(collection, DocumentKey.AFTER_ALL), REJECTIONS_START, 1);
+        }
+        return collections;
+    }
+
+    private static int findSeparator(Bytes indexKey) {
+        int index = 1;
+        while (indexKey.array()[indexKey.offset() + index] != 0) {
+            index++;
+        }
+        return index;
+    }
+}

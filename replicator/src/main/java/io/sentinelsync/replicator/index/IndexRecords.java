@@ -1,0 +1,66 @@
+package io.sentinelsync.replicator.index;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index value of a document: the bucket, key and hash of each of its rows. A rejected document has a record with no
+ * rows, and any other document without rows has no record.
+ */
+public final class IndexRecords {
+    /** Identifies a row in a bucket. */
+    public record RowLocation(String bucket, Bytes rowKey) {}
+
+    private IndexRecords() {}
+
+    /** Writes the hashes before the locations, so that {@link #haveSameLocations} is one comparison. */
+    public static Bytes encodeRows(List<Row> rows) {
+        var writer = new BinaryWriter(1 + 96 * rows.size());
+        writer.writeList(rows, (row, output) -> output.writeLong(row.hash()));
+        for (Row row : rows) {
+            writer.writeString(row.bucket()).writeBytes(row.rowKey());
+        }
+        return writer.toBytes();
+    }
+
+    public static Bytes encodeRejection(String cause) {
+        return new BinaryWriter().writeVarLong(0).writeString(cause).toBytes();
+    }
+
+    public static boolean isRejection(@Nullable Bytes record) {
+        return record != null && record.array()[record.offset()] == 0;
+    }
+
+    public static boolean hasRows(@Nullable Bytes record) {
+        return record != null && !isRejection(record);
+    }
+
+    public static String decodeRejection(Bytes record) {
+        return new BinaryReader(skipHashes(record)).readString();
+    }
+
+    public static boolean haveSameLocations(Bytes first, Bytes second) {
+        return hasRows(first) && hasRows(second) && skipHashes(first).equals(skipHashes(second));
+    }
+
+    /** Returns a new map from each row's location to its hash, in row order. */
+    public static Map<RowLocation, Long> decodeRows(Bytes record) {
+        var reader = new BinaryReader(record);
+        Map<RowLocation, Long> rows = new LinkedHashMap<>();
+        for (Long hash : reader.readList(BinaryReader::readLong)) {
+            rows.put(new RowLocation(reader.readString(), reader.readBytes()), hash);
+        }
+        return rows;
+    }
+
+    private static Bytes skipHashes(Bytes record) {
+        var reader = new BinaryReader(record);
+        reader.readRaw(reader.readVarInt() * Long.BYTES);
+        return reader.readRemaining();
+    }
+}

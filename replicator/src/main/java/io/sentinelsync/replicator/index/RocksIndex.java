@@ -1,0 +1,172 @@
+package io.sentinelsync.replicator.index;
+
+import io.sentinelsync.cluster.rocks.RocksBatch;
+import io.sentinelsync.cluster.rocks.RocksCursor;
+import io.sentinelsync.cluster.rocks.RocksError;
+import io.sentinelsync.cluster.rocks.RocksFamily;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.cluster.rocks.RocksStore;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.replicator.ReplicatorError;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member's document index in RocksDB. Reads are thread-safe, and fail while the database is being replaced. */
+public final class RocksIndex implements IndexReader, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksIndex.class);
+    private static final String CORRUPTION_MARKER = "CORRUPTED";
+
+    /** Most lookups are for documents outside the stream's rules, so the memtable has a Bloom filter too. */
+    private static final RocksFamily FAMILY = new RocksFamily(
+            RocksFamily.DEFAULT.name(),
+            RocksFamily.DEFAULT.blockBytes(),
+            options -> options.setMemtablePrefixBloomSizeRatio(0.01).setMemtableWholeKeyFiltering(true));
+
+    private final RocksResources resources;
+    private final Path directory;
+    private final Path databaseDirectory;
+    private volatile RocksStore store;
+    private volatile boolean isCorrupted;
+
+    /** Opens the index in {@code directory}. A corrupted one is emptied, and the log or a peer then rebuilds it. */
+    public RocksIndex(RocksResources resources, Path directory) throws IOException {
+        this.resources = resources;
+        this.directory = directory;
+        databaseDirectory = directory.resolve("index");
+        store = openIntactStore();
+    }
+
+    @Override
+    public @Nullable Bytes readValue(Bytes key) {
+        try {
+            byte[] value = store.get(FAMILY, key.toArray());
+            return value == null ? null : Bytes.wrap(value);
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
+    }
+
+    @Override
+    public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
+        NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+        try (RocksCursor cursor = store.openCursor(FAMILY, start.toArray(), end.toArray())) {
+            for (; entries.size() < maxCount && cursor.isValid(); cursor.next()) {
+                entries.put(Bytes.wrap(cursor.getKey()), Bytes.wrap(cursor.getValue()));
+            }
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
+        return entries;
+    }
+
+    /** Applies {@code changes} atomically and in order. They are durable after the next {@link #flush}. */
+    public void writeChanges(Iterable<IndexChange> changes) {
+        try (RocksBatch batch = store.createBatch()) {
+            for (IndexChange change : changes) {
+                Bytes value = change.value();
+                if (value == null) {
+                    batch.delete(FAMILY, change.key().toArray());
+                } else {
+                    batch.put(FAMILY, change.key().toArray(), value.toArray());
+                }
+            }
+            batch.commit();
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
+    }
+
+    public void flush() {
+        try {
+            store.flush();
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
+    }
+
+    public void createCheckpoint(Path targetDirectory) {
+        store.createCheckpoint(targetDirectory);
+    }
+
+    /** Moves the checkpoint in {@code sourceDirectory} into use, or empties the index if it is null. */
+    public void replaceDatabase(@Nullable Path sourceDirectory) throws IOException {
+        store.close();
+        deleteDatabase();
+        if (sourceDirectory != null) {
+            Files.move(sourceDirectory, databaseDirectory, StandardCopyOption.ATOMIC_MOVE);
+            syncDirectory();
+        }
+        store = openStore();
+        isCorrupted = false;
+    }
+
+    public long getDiskBytes() {
+        return store.getDiskBytes();
+    }
+
+    /** Returns whether a checksum has failed. The index is emptied when it is next opened. */
+    public boolean isCorrupted() {
+        return isCorrupted;
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private RocksStore openIntactStore() throws IOException {
+        if (!Files.exists(databaseDirectory.resolve(CORRUPTION_MARKER))) {
+            try {
+                return openStore();
+            } catch (ServiceException e) {
+                if (!ServiceException.hasCode(e, RocksError.DATABASE_CORRUPTED)) {
+                    throw e;
+                }
+            }
+        }
+        LOGGER.warn("{}: The index in directory={} is rebuilt.", ReplicatorError.DOCUMENT_INDEX_CORRUPTED, directory);
+        deleteDatabase();
+        return openStore();
+    }
+
+    private RocksStore openStore() {
+        return RocksStore.open(resources, databaseDirectory, List.of(FAMILY));
+    }
+
+    /** Renames first, so that a crash leaves a whole database or none. */
+    private void deleteDatabase() throws IOException {
+        Path obsoleteDirectory = directory.resolve("obsolete");
+        RocksStore.deleteDirectory(obsoleteDirectory);
+        Files.move(databaseDirectory, obsoleteDirectory, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory();
+        RocksStore.deleteDirectory(obsoleteDirectory);
+    }
+
+    private void syncDirectory() throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    private ServiceException recordCorruption(ServiceException failure) {
+        if (ServiceException.hasCode(failure, RocksError.DATABASE_CORRUPTED)) {
+            try {
+                Files.writeString(databaseDirectory.resolve(CORRUPTION_MARKER), failure.getMessage());
+                isCorrupted = true;
+            } catch (IOException e) {
+                failure.addSuppressed(e);
+            }
+        }
+        return failure;
+    }
+}

@@ -1,0 +1,6 @@
+package io.sentinelsync.replicator.index;
+
+import io.sentinelsync.core.Bytes;
+
+/** A document's row in one bucket. {@code hash} covers {@code rowKey} and {@code data}. */
+public record Row(String bucket, Bytes rowKey, Bytes data, long hash) {}

@@ -1,0 +1,121 @@
+package io.sentinelsync.replicator.leader;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ResumeToken;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one cursor on one thread and delivers its events in order. A small batch is evaluated and sequenced on that
+ * thread, so a live stream has no hand-off and never queues behind another stream. A large batch is evaluated in slices
+ * on the shared pool while the next one is fetched.
+ */
+final class ChangeFetcher implements Runnable {
+    private static final int SLICE_BYTES = 512 << 10;
+    private static final int EVENT_OVERHEAD_BYTES = 256;
+
+    private record PendingSlice(CompletableFuture<Void> delivery, long size) {}
+
+    private final long cursorId;
+    private final @Nullable ResumeToken token;
+    private final StreamSource source;
+    private final NodeResources resources;
+    private final StreamLeader leader;
+    private final Executor deliveryExecutor;
+    private final Deque<PendingSlice> pendingSlices = new ArrayDeque<>();
+    private long pendingBytes;
+    private volatile boolean isStopped;
+
+    ChangeFetcher(
+            long cursorId,
+            @Nullable ResumeToken token,
+            StreamSource source,
+            NodeResources resources,
+            StreamLeader leader,
+            Executor deliveryExecutor) {
+        this.cursorId = cursorId;
+        this.token = token;
+        this.source = source;
+        this.resources = resources;
+        this.leader = leader;
+        this.deliveryExecutor = deliveryExecutor;
+    }
+
+    /** Returns when stopped, and throws when the cursor fails. Slices that are then still pending are fetched again. */
+    @Override
+    public void run() {
+        try (ChangeCursor cursor = source.openCursor(token)) {
+            leader.callProtocol((protocol, nowNanos) -> protocol.onCursorOpened(cursorId, nowNanos));
+            while (!isStopped) {
+                dispatchBatch(cursor.fetchBatch());
+                leader.awaitAppendCapacity(this);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Makes the thread close the cursor after the fetch in progress. */
+    void stop() {
+        isStopped = true;
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    private void dispatchBatch(List<ChangeEvent> events) {
+        long fetchedAtNanos = System.nanoTime();
+        releaseSlices();
+        int start = 0;
+        while (start < events.size() && !isStopped) {
+            int end = start;
+            long size = 0;
+            while (end < events.size() && size < SLICE_BYTES) {
+                size += estimateSize(events.get(end++));
+            }
+            if (pendingSlices.isEmpty() && end == events.size()) {
+                leader.deliverEvents(cursorId, source.evaluateEvents(events.subList(start, end)), fetchedAtNanos);
+            } else {
+                submitSlice(events.subList(start, end), size, fetchedAtNanos);
+                releaseSlices();
+            }
+            start = end;
+        }
+    }
+
+    private static int estimateSize(ChangeEvent event) {
+        Bytes document = event instanceof ChangeEvent.DocumentChange change ? change.document() : null;
+        return EVENT_OVERHEAD_BYTES + (document == null ? 0 : document.length());
+    }
+
+    private void submitSlice(List<ChangeEvent> events, long size, long fetchedAtNanos) {
+        CompletableFuture<Void> previous = pendingSlices.isEmpty()
+                ? CompletableFuture.allOf()
+                : pendingSlices.getLast().delivery();
+        CompletableFuture<Void> delivery = CompletableFuture.supplyAsync(
+                        () -> source.evaluateEvents(events), resources.getEvaluationPool())
+                .thenAcceptBothAsync(
+                        previous,
+                        (evaluated, unused) -> leader.deliverEvents(cursorId, evaluated, fetchedAtNanos),
+                        deliveryExecutor);
+        pendingSlices.add(new PendingSlice(delivery, size));
+        pendingBytes += size;
+    }
+
+    /** Removes delivered slices, waits for more while over the memory limit, and rethrows a slice's failure. */
+    private void releaseSlices() {
+        while (!pendingSlices.isEmpty()
+                && (pendingSlices.getFirst().delivery().isDone() || pendingBytes > resources.getStageBytes())) {
+            PendingSlice slice = pendingSlices.removeFirst();
+            slice.delivery().join();
+            pendingBytes -= slice.size();
+        }
+    }
+}

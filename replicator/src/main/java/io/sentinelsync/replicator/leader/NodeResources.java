@@ -1,0 +1,74 @@
+package io.sentinelsync.replicator.leader;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+
+/** The threads and the memory that the streams of a node share. Memory is divided, so no stream waits for another. */
+public final class NodeResources implements AutoCloseable {
+    private final ReplicatorSettings settings;
+    private final ExecutorService evaluationPool;
+    private final ExecutorService blockingPool = Executors.newCachedThreadPool(createThreadFactory("replicator-io-%d"));
+    private final Set<StreamId> ledStreams = ConcurrentHashMap.newKeySet();
+    private final Set<StreamId> scanningStreams = ConcurrentHashMap.newKeySet();
+
+    public NodeResources(ReplicatorSettings settings) {
+        this.settings = settings;
+        evaluationPool =
+                Executors.newFixedThreadPool(settings.threadCount(), createThreadFactory("replicator-evaluation-%d"));
+    }
+
+    public static ThreadFactory createThreadFactory(String nameFormat) {
+        return new ThreadFactoryBuilder()
+                .setNameFormat(nameFormat)
+                .setDaemon(true)
+                .build();
+    }
+
+    /** Returns the pool for source and disk I/O. Each stream limits its own tasks. */
+    public Executor getBlockingPool() {
+        return blockingPool;
+    }
+
+    Executor getEvaluationPool() {
+        return evaluationPool;
+    }
+
+    /** Registers a stream that this node leads and returns its current share. */
+    ResourceLimits updateShare(StreamId streamId, boolean isScanning) {
+        ledStreams.add(streamId);
+        if (isScanning) {
+            scanningStreams.add(streamId);
+        } else {
+            scanningStreams.remove(streamId);
+        }
+        int scanningCount = Math.max(1, scanningStreams.size());
+        return new ResourceLimits(
+                Math.min(getStageBytes(), 32 << 20),
+                Math.max(1, settings.memoryBytes() / 3 / scanningCount),
+                Math.max(1, settings.threadCount() / scanningCount));
+    }
+
+    void releaseShare(StreamId streamId) {
+        ledStreams.remove(streamId);
+        scanningStreams.remove(streamId);
+    }
+
+    /** Returns one stream's memory for one of the three stages: evaluation, scans and appends. */
+    long getStageBytes() {
+        return Math.max(1, settings.memoryBytes() / 3 / Math.max(1, ledStreams.size()));
+    }
+
+    @Override
+    public void close() {
+        evaluationPool.shutdown();
+        blockingPool.shutdown();
+    }
+}

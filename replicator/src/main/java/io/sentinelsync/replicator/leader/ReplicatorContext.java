@@ -1,0 +1,21 @@
+package io.sentinelsync.replicator.leader;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.source.Source;
+
+/** The collaborators that all streams of a node use. */
+public record ReplicatorContext(
+        ClusterContext cluster,
+        Source source,
+        SentinelClient sentinel,
+        NodeResources resources,
+        ReplicatorSettings settings) {
+
+    public void recordEvent(StreamId streamId, Reason event) {
+        cluster.getEventLog().recordEvent(event.toErrorCode(), streamId, event.message());
+    }
+}

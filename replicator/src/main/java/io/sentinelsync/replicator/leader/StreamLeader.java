@@ -1,0 +1,251 @@
+package io.sentinelsync.replicator.leader;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.raft.RaftError;
+import io.sentinelsync.cluster.raft.ReplicatedLog;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.StreamStateMachine;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.replicator.protocol.StreamEffects;
+import io.sentinelsync.replicator.protocol.StreamEvent;
+import io.sentinelsync.replicator.protocol.StreamHealth;
+import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.source.ResumeToken;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link StreamProtocol} for one term and performs its effects. This object's monitor serializes the calls, which
+ * come from the fetch thread and from the stream's executor, never from an I/O thread.
+ */
+public final class StreamLeader implements StreamEffects, AutoCloseable {
+    /** One input of the protocol. */
+    public interface ProtocolCall {
+        void applyTo(StreamProtocol protocol, long nowNanos);
+    }
+
+    private final ReplicatorContext context;
+    private final StreamId streamId;
+    private final StreamSource source;
+    private final ReplicatedLog log;
+    private final StreamStateMachine stateMachine;
+    private final ScheduledExecutorService executor;
+    private final StreamProtocol protocol;
+    private final Timer evaluationTimer;
+    private final Timer raftTimer;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private @Nullable ChangeFetcher fetcher;
+    private long lastFetchNanos;
+    private volatile StreamHealth health = StreamHealth.INITIAL;
+
+    /** Must be called on {@code executor}, which has one thread; the leader starts with its next task. */
+    public StreamLeader(
+            ReplicatorContext context,
+            StreamRecord stream,
+            StreamSource source,
+            ReplicatedLog log,
+            StreamStateMachine stateMachine,
+            IndexReader index,
+            ScheduledExecutorService executor) {
+        this.context = context;
+        this.source = source;
+        this.log = log;
+        this.stateMachine = stateMachine;
+        this.executor = executor;
+        streamId = stream.id();
+        MeterRegistry registry = context.cluster().getMeterRegistry();
+        evaluationTimer = registry.timer("sentinelsync.confirmation.stage", "stage", "evaluation");
+        raftTimer = registry.timer("sentinelsync.confirmation.stage", "stage", "raft");
+        var random = new SplittableRandom(new SecureRandom().nextLong());
+        protocol = new StreamProtocol(
+                streamId,
+                stream.ruleSet(),
+                context.settings(),
+                updateShare(),
+                stateMachine.getState(),
+                index,
+                random,
+                this,
+                System.nanoTime());
+        Future<?> timer = executor.scheduleWithFixedDelay(
+                () -> callProtocol((unused, nowNanos) -> handleTimer(nowNanos)),
+                0,
+                StreamProtocol.TIMER_PERIOD.toNanos(),
+                NANOSECONDS);
+        termination.whenComplete((unused, failure) -> timer.cancel(false));
+    }
+
+    /** Completes when the leader has stopped: normally after {@link #close}, otherwise with the failure. */
+    public CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    /** Returns the health as of the last timer period. */
+    public StreamHealth getHealth() {
+        return health;
+    }
+
+    /** Makes {@code call} unless the leader has stopped. An exception stops it, because its state is then unknown. */
+    public synchronized void callProtocol(ProtocolCall call) {
+        if (termination.isDone()) {
+            return;
+        }
+        try {
+            call.applyTo(protocol, System.nanoTime());
+        } catch (RuntimeException | Error e) {
+            stopLeader(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopLeader(null);
+    }
+
+    @Override
+    public void openCursor(long cursorId, @Nullable ResumeToken token) {
+        fetcher = new ChangeFetcher(cursorId, token, source, context.resources(), this, executor);
+        reportOutcome(
+                CompletableFuture.runAsync(fetcher, context.resources().getBlockingPool()),
+                (unused, nowNanos) -> {},
+                (failure, nowNanos) -> protocol.onCursorFailed(cursorId, failure, nowNanos));
+    }
+
+    @Override
+    public synchronized void closeCursor() {
+        if (fetcher != null) {
+            fetcher.stop();
+            fetcher = null;
+            notifyAll();
+        }
+    }
+
+    @Override
+    public void requestBarrier(long nonce) {
+        context.sentinel().requestBarrier(streamId, nonce);
+    }
+
+    @Override
+    public void reportDamage(long epoch, String reason) {
+        context.sentinel().reportDamage(epoch, reason);
+    }
+
+    @Override
+    public void surveyCollections(long surveyId, Set<String> knownNames) {
+        reportOutcome(
+                CompletableFuture.supplyAsync(
+                        () -> source.surveyCollections(knownNames),
+                        context.resources().getBlockingPool()),
+                (survey, nowNanos) -> protocol.onSurveyCompleted(surveyId, survey, nowNanos),
+                (failure, nowNanos) -> protocol.onSurveyFailed(surveyId, failure, nowNanos));
+    }
+
+    @Override
+    public void readChunk(ChunkRequest request) {
+        reportOutcome(
+                CompletableFuture.supplyAsync(
+                        () -> source.readChunk(request), context.resources().getBlockingPool()),
+                (chunk, nowNanos) -> protocol.onChunkRead(request, chunk, nowNanos),
+                (failure, nowNanos) -> protocol.onChunkFailed(request, failure, nowNanos));
+    }
+
+    @Override
+    public void appendEntry(Bytes entry, boolean answersRequests) {
+        long appendedAtNanos = System.nanoTime();
+        CompletableFuture<Bytes> result = log.append(entry);
+        if (answersRequests) {
+            evaluationTimer.record(appendedAtNanos - lastFetchNanos, NANOSECONDS);
+            result.thenRun(() -> raftTimer.record(System.nanoTime() - appendedAtNanos, NANOSECONDS));
+        }
+        reportOutcome(result, this::handleAppendResult, (failure, nowNanos) -> stopLeader(failure));
+    }
+
+    @Override
+    public void scheduleTimer(long deadlineNanos) {
+        executor.schedule(() -> callProtocol(StreamProtocol::onTimer), deadlineNanos - System.nanoTime(), NANOSECONDS);
+    }
+
+    @Override
+    public void recordEvent(Reason event) {
+        context.recordEvent(streamId, event);
+    }
+
+    @Override
+    public void confirmRecovery() {
+        log.markRecoveryVerified();
+    }
+
+    synchronized void deliverEvents(long cursorId, List<StreamEvent> events, long fetchedAtNanos) {
+        lastFetchNanos = fetchedAtNanos;
+        callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, nowNanos));
+    }
+
+    synchronized void awaitAppendCapacity(ChangeFetcher caller) throws InterruptedException {
+        while (!caller.isStopped() && !protocol.hasAppendCapacity()) {
+            wait();
+        }
+    }
+
+    private void handleTimer(long nowNanos) {
+        protocol.setLimits(updateShare());
+        protocol.onTimer(nowNanos);
+        health = protocol.getHealth(nowNanos);
+    }
+
+    private synchronized void handleAppendResult(Bytes result, long nowNanos) {
+        if (!result.equals(StreamStateMachine.ACCEPTED)) {
+            throw new ServiceException(
+                    RaftError.NOT_LEADER, "The entry was rejected because another entry preceded it.");
+        }
+        protocol.onEntryCommitted(nowNanos);
+        notifyAll();
+    }
+
+    private <T> void reportOutcome(
+            CompletableFuture<T> future, ObjLongConsumer<T> onSuccess, ObjLongConsumer<Throwable> onFailure) {
+        future.whenCompleteAsync(
+                (value, failure) -> callProtocol((unused, nowNanos) -> {
+                    if (failure == null) {
+                        onSuccess.accept(value, nowNanos);
+                    } else if (ServiceException.unwrapFailure(failure) instanceof Error error) {
+                        throw error;
+                    } else {
+                        onFailure.accept(ServiceException.unwrapFailure(failure), nowNanos);
+                    }
+                }),
+                executor);
+    }
+
+    private ResourceLimits updateShare() {
+        return context.resources()
+                .updateShare(streamId, stateMachine.getState().head().hasIncompleteSnapshot());
+    }
+
+    private synchronized void stopLeader(@Nullable Throwable failure) {
+        if (termination.isDone()) {
+            return;
+        }
+        closeCursor();
+        context.resources().releaseShare(streamId);
+        if (failure == null) {
+            termination.complete(null);
+        } else {
+            termination.completeExceptionally(failure);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The threads and the I/O of a stream's leader, around the protocol's decisions. */
+package io.sentinelsync.replicator.leader;

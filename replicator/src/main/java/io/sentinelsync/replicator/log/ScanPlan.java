@@ -1,0 +1,82 @@
+package io.sentinelsync.replicator.log;
+
+import com.google.common.collect.ImmutableSortedMap;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.index.IndexChange;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.source.KeyRange;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The progress of a stream's scans. It is a value in the document index, so it commits with the chunks that it counts.
+ *
+ * @param reason why the latest snapshot started
+ * @param identities the identity of each collection that has been scanned or is in {@code ranges}, by name
+ * @param ranges the keys that remain to be scanned
+ * @param estimatedDocumentCount the size of all ranges of the snapshot, finished ones included
+ */
+public record ScanPlan(
+        Reason reason,
+        Map<String, String> identities,
+        List<PendingRange> ranges,
+        long estimatedDocumentCount,
+        long scannedDocumentCount,
+        long scannedBytes) {
+
+    private static final int FORMAT_VERSION = 1;
+    private static final Reason FIRST_SNAPSHOT =
+            Reason.of(ReplicatorError.FIRST_SNAPSHOT, "The stream is new and copies the source's documents.");
+
+    /** Keys of one collection that remain to be scanned. */
+    public record PendingRange(String collection, KeyRange keys, long estimatedDocumentCount) {
+        private void writeTo(BinaryWriter writer) {
+            keys.writeTo(writer.writeString(collection));
+            writer.writeVarLong(estimatedDocumentCount);
+        }
+
+        private static PendingRange readFrom(BinaryReader reader) {
+            return new PendingRange(reader.readString(), KeyRange.readFrom(reader), reader.readVarLong());
+        }
+    }
+
+    public static ScanPlan readFrom(IndexReader index) {
+        Bytes stored = index.readValue(IndexKeys.SCAN_PLAN);
+        if (stored == null) {
+            return new ScanPlan(FIRST_SNAPSHOT, Map.of(), List.of(), 0, 0, 0);
+        }
+        BinaryReader reader = new BinaryReader(stored).checkVersion("scan plan", FORMAT_VERSION);
+        return new ScanPlan(
+                new Reason(reader.readString(), reader.readString()),
+                ImmutableSortedMap.copyOf(reader.readList(input -> Map.entry(input.readString(), input.readString()))),
+                reader.readList(PendingRange::readFrom),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong());
+    }
+
+    public IndexChange toIndexChange() {
+        BinaryWriter writer = new BinaryWriter()
+                .writeByte(FORMAT_VERSION)
+                .writeString(reason.code())
+                .writeString(reason.message())
+                .writeList(
+                        identities.entrySet(),
+                        (entry, output) -> output.writeString(entry.getKey()).writeString(entry.getValue()))
+                .writeList(ranges, PendingRange::writeTo)
+                .writeVarLong(estimatedDocumentCount)
+                .writeVarLong(scannedDocumentCount)
+                .writeVarLong(scannedBytes);
+        return new IndexChange(IndexKeys.SCAN_PLAN, writer.toBytes());
+    }
+
+    public double estimateCompletedFraction() {
+        long remainingCount =
+                ranges.stream().mapToLong(PendingRange::estimatedDocumentCount).sum();
+        return estimatedDocumentCount == 0 ? 0 : 1 - (double) remainingCount / estimatedDocumentCount;
+    }
+}

@@ -1,0 +1,2 @@
+/** The format of a stream's log, and what each member does with committed entries. */
+package io.sentinelsync.replicator.log;

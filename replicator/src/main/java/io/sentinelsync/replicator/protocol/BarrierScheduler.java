@@ -1,0 +1,100 @@
+package io.sentinelsync.replicator.protocol;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
+import java.util.random.RandomGenerator;
+
+/**
+ * A stream's own barriers: requested, then issued, then observed. One is outstanding at a time. Each has a random nonce
+ * that is created after the requests that it serves, so no earlier bump can satisfy it (I1).
+ */
+final class BarrierScheduler {
+    private static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
+
+    private final StreamId streamId;
+    private final RandomGenerator random;
+    private final StreamEffects effects;
+    private long requestedIndex;
+    private long issuedIndex;
+    private long observedIndex;
+    private long nonce;
+    private long issuedAtNanos;
+    private long sentAtNanos;
+    private long roundTripNanos;
+    private long counterAtIssue;
+
+    BarrierScheduler(StreamId streamId, RandomGenerator random, StreamEffects effects) {
+        this.streamId = streamId;
+        this.random = random;
+        this.effects = effects;
+    }
+
+    /** Returns the index of a barrier that will follow everything that the source has done before this call. */
+    long requestBarrier() {
+        requestedIndex = issuedIndex + 1;
+        return requestedIndex;
+    }
+
+    /** Makes sure that some sentinel event will arrive, which the outstanding barrier already does. */
+    void requestSentinelEvent() {
+        if (!isOutstanding()) {
+            requestBarrier();
+        }
+    }
+
+    /** Issues the requested barrier, or repeats the outstanding one. */
+    void sendBarrier(long highestKnownCounter, long nowNanos) {
+        if (!isOutstanding() && requestedIndex > issuedIndex) {
+            issueBarrier(highestKnownCounter, nowNanos);
+        } else if (isOutstanding() && nowNanos - sentAtNanos >= RESEND_NANOS) {
+            sentAtNanos = nowNanos;
+            effects.requestBarrier(nonce);
+        }
+    }
+
+    /** Issues a barrier that replaces the outstanding one and serves its requests too. */
+    void issueBarrier(long highestKnownCounter, long nowNanos) {
+        issuedIndex++;
+        nonce = random.nextLong();
+        counterAtIssue = highestKnownCounter;
+        issuedAtNanos = nowNanos;
+        sentAtNanos = nowNanos;
+        effects.requestBarrier(nonce);
+    }
+
+    boolean isCarriedBy(ParsedSentinel sentinel) {
+        return isOutstanding()
+                && sentinel instanceof SentinelDocument document
+                && document.barriers().contains(new Stamp.Barrier(streamId, nonce));
+    }
+
+    void markObserved(long nowNanos) {
+        observedIndex = issuedIndex;
+        roundTripNanos = nowNanos - issuedAtNanos;
+    }
+
+    boolean isObserved(long barrierIndex) {
+        return observedIndex >= barrierIndex;
+    }
+
+    boolean isOutstanding() {
+        return observedIndex < issuedIndex;
+    }
+
+    /** Returns a counter that the sentinel had reached before the outstanding barrier was issued. */
+    long getCounterAtIssue() {
+        return counterAtIssue;
+    }
+
+    long getOutstandingNanos(long nowNanos) {
+        return isOutstanding() ? nowNanos - issuedAtNanos : 0;
+    }
+
+    long getLagNanos(long nowNanos) {
+        return Math.max(roundTripNanos, getOutstandingNanos(nowNanos));
+    }
+}

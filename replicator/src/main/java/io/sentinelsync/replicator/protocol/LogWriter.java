@@ -1,0 +1,63 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexChange;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.log.LogEntry;
+import io.sentinelsync.replicator.log.ResumePosition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chains entries by hash, appends them without waiting, and tracks those that have not committed. */
+final class LogWriter {
+    private record UncommittedEntry(long size, List<IndexChange> indexChanges, List<Runnable> commitActions) {}
+
+    private final Sequencer sequencer;
+    private final IndexOverlay index;
+    private final StreamEffects effects;
+    private final Deque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
+    private final List<Runnable> commitActions = new ArrayList<>();
+    private long lastHash;
+    private long uncommittedBytes;
+
+    LogWriter(long lastHash, Sequencer sequencer, IndexOverlay index, StreamEffects effects) {
+        this.lastHash = lastHash;
+        this.sequencer = sequencer;
+        this.index = index;
+        this.effects = effects;
+    }
+
+    /** Runs {@code action} when the next entry commits, which the entry of a deposed leader never does. */
+    void addCommitAction(Runnable action) {
+        commitActions.add(action);
+    }
+
+    void appendEntry(@Nullable ResumePosition position) {
+        long size = sequencer.getPendingBytes();
+        LogEntry entry = sequencer.finishEntry(lastHash, position);
+        Bytes encoded = entry.encode();
+        lastHash = encoded.computeHash();
+        uncommittedEntries.add(new UncommittedEntry(size, entry.indexChanges(), List.copyOf(commitActions)));
+        uncommittedBytes += size;
+        commitActions.clear();
+        effects.appendEntry(encoded, !entry.requests().isEmpty());
+    }
+
+    void markOldestCommitted() {
+        UncommittedEntry entry = uncommittedEntries.remove();
+        uncommittedBytes -= entry.size();
+        index.releaseChanges(entry.indexChanges());
+        entry.commitActions().forEach(Runnable::run);
+    }
+
+    int getUncommittedCount() {
+        return uncommittedEntries.size();
+    }
+
+    long getUncommittedBytes() {
+        return uncommittedBytes;
+    }
+}

@@ -1,0 +1,52 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.sentinel.SentinelClassifier;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.SentinelVerdict;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a stream may use a sentinel event, and reports damage until a later epoch arrives. */
+final class SentinelValidator {
+    private final StreamEffects effects;
+    private SentinelVerdict.@Nullable Damaged lastDamage;
+
+    SentinelValidator(StreamEffects effects) {
+        this.effects = effects;
+    }
+
+    /**
+     * Returns null if {@code event} is a valid direct successor of {@code previous}.
+     *
+     * @param passedCounter a counter that the sentinel is known to have reached before this write, or 0
+     */
+    @Nullable
+    Reason findProblem(@Nullable SentinelId previous, StreamEvent.Sentinel event, long passedCounter) {
+        SentinelVerdict verdict = SentinelClassifier.classifyEvent(previous, event.content(), event.knownEpoch());
+        if (verdict instanceof SentinelVerdict.Next next) {
+            if (lastDamage != null && next.document().epoch() <= lastDamage.epoch()) {
+                return reportDamage(lastDamage);
+            }
+            return SentinelClassifier.checkFirstBarrier(next.document(), passedCounter)
+                    .map(this::reportDamage)
+                    .orElse(null);
+        }
+        if (verdict instanceof SentinelVerdict.Gap gap) {
+            return Reason.of(ReplicatorError.SENTINEL_GAP, gap.reason());
+        }
+        if (verdict instanceof SentinelVerdict.NewEpoch newEpoch) {
+            return Reason.of(ReplicatorError.SENTINEL_EPOCH_CHANGED, newEpoch.reason());
+        }
+        return reportDamage(
+                verdict instanceof SentinelVerdict.AheadOfMetadata ahead
+                        ? ahead.damage()
+                        : (SentinelVerdict.Damaged) verdict);
+    }
+
+    private Reason reportDamage(SentinelVerdict.Damaged damage) {
+        lastDamage = damage;
+        effects.reportDamage(damage.epoch(), damage.reason());
+        return Reason.of(ReplicatorError.SENTINEL_DAMAGED, damage.reason());
+    }
+}

@@ -1,0 +1,310 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.core.StreamState;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.replicator.protocol.StreamEffects.ChunkRequest;
+import io.sentinelsync.sentinel.SentinelId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the document index equal to the source while the stream keeps applying events. It scans every collection that it
+ * has no identity for, so a snapshot starts by clearing the identities.
+ *
+ * <p>A collection that appears while the stream is STREAMING is scanned too. If inserts created it, the scan finds no
+ * difference and tablets notice nothing. A difference means an unreported rename or drop, and causes a re-snapshot.
+ */
+final class SnapshotScanner {
+    /** A chunk is read again when the events that it would have to remember exceed its share of this count. */
+    private static final int MAX_TOUCHED_KEYS = 200_000;
+
+    private static final long NO_BARRIER = Long.MAX_VALUE;
+
+    /** {@code isFinal} is true if no range was pending when the survey was requested. */
+    private record PendingSurvey(long id, SentinelId lowWatermark, boolean isFinal) {}
+
+    private final Sequencer sequencer;
+    private final IndexOverlay index;
+    private final BarrierScheduler barriers;
+    private final StreamEffects effects;
+    private final long pollIntervalNanos;
+    private final CollectionCatalog catalog;
+    private final FailureStreak surveyFailures;
+    private final FailureStreak readFailures;
+    private final List<RangeScan> scans = new ArrayList<>();
+    private final List<RangeScan> activeScans = new ArrayList<>();
+    private Reason reason;
+    private long estimatedDocumentCount;
+    private long scannedDocumentCount;
+    private long scannedBytes;
+    private boolean isPlanChanged;
+    private long lastRequestId;
+    private @Nullable PendingSurvey pendingSurvey;
+    private long nextSurveyNanos;
+    private long surveyBarrierIndex;
+    private long completionBarrierIndex = NO_BARRIER;
+    private @Nullable String replacedCollection;
+
+    SnapshotScanner(
+            ReplicatorSettings settings,
+            IndexReader appliedIndex,
+            IndexOverlay index,
+            Sequencer sequencer,
+            BarrierScheduler barriers,
+            StreamEffects effects,
+            long nowNanos) {
+        this.sequencer = sequencer;
+        this.index = index;
+        this.barriers = barriers;
+        this.effects = effects;
+        pollIntervalNanos = settings.collectionPollInterval().toNanos();
+        surveyFailures = new FailureStreak(settings.stallTimeout().toNanos());
+        readFailures = new FailureStreak(settings.stallTimeout().toNanos());
+        ScanPlan plan = ScanPlan.readFrom(appliedIndex);
+        catalog = new CollectionCatalog(plan.identities(), IndexKeys.listCollections(appliedIndex));
+        plan.ranges().forEach(range -> scans.add(new RangeScan(range)));
+        reason = plan.reason();
+        estimatedDocumentCount = plan.estimatedDocumentCount();
+        scannedDocumentCount = plan.scannedDocumentCount();
+        scannedBytes = plan.scannedBytes();
+        nextSurveyNanos = nowNanos;
+        surveyBarrierIndex = barriers.requestBarrier();
+    }
+
+    /** Discards all progress: a finished range is correct only while the stream has missed no event since its scan. */
+    void restartSnapshot(Reason newReason, long nowNanos) {
+        catalog.clearIdentities();
+        scans.forEach(scan -> catalog.markIndexed(scan.getCollection()));
+        scans.clear();
+        activeScans.clear();
+        readFailures.recordSuccess();
+        surveyFailures.recordSuccess();
+        reason = newReason;
+        estimatedDocumentCount = 0;
+        scannedDocumentCount = 0;
+        scannedBytes = 0;
+        isPlanChanged = true;
+        pendingSurvey = null;
+        nextSurveyNanos = nowNanos;
+        completionBarrierIndex = NO_BARRIER;
+        replacedCollection = null;
+    }
+
+    void observeChange(EvaluatedDocument document) {
+        if (document.indexRecord() != null) {
+            catalog.markIndexed(document.collection());
+        }
+        for (int scanIndex = activeScans.size() - 1; scanIndex >= 0; scanIndex--) {
+            RangeScan scan = activeScans.get(scanIndex);
+            scan.touchKey(document.indexKey());
+            if (scan.getTouchedKeyCount() * activeScans.size() > MAX_TOUCHED_KEYS) {
+                discardChunk(scan);
+            }
+        }
+    }
+
+    void surveyIfDue(SentinelId lastSentinel, long nowNanos) {
+        if (pendingSurvey == null
+                && nowNanos - nextSurveyNanos >= 0
+                && surveyFailures.isRetryDue(nowNanos)
+                && barriers.isObserved(surveyBarrierIndex)) {
+            pendingSurvey = new PendingSurvey(++lastRequestId, lastSentinel, scans.isEmpty());
+            effects.surveyCollections(lastRequestId, catalog.getIdentities().keySet());
+        }
+    }
+
+    void completeSurvey(long surveyId, CollectionSurvey survey, long nowNanos) {
+        PendingSurvey request = takeSurvey(surveyId);
+        if (request == null || !surveyFailures.checkFreshness(survey.sentinel(), request.lowWatermark(), nowNanos)) {
+            return;
+        }
+        nextSurveyNanos = nowNanos + pollIntervalNanos;
+        replacedCollection = catalog.findReplacedCollection(survey).orElse(null);
+        if (replacedCollection != null) {
+            return;
+        }
+        List<PendingRange> ranges = catalog.applySurvey(survey);
+        if (!ranges.isEmpty()) {
+            addRanges(ranges);
+        } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
+            completionBarrierIndex = barriers.requestBarrier();
+        }
+    }
+
+    void failSurvey(long surveyId, Throwable failure, long nowNanos) {
+        if (takeSurvey(surveyId) != null) {
+            surveyFailures.recordFailure(failure, nowNanos);
+        }
+    }
+
+    /** Starts reads with {@code sentinel}, the event that was just applied, as their low watermark. */
+    void startReads(SentinelId sentinel, ResourceLimits limits, long nowNanos) {
+        for (RangeScan scan : scans) {
+            if (!canStartRead(limits, nowNanos)) {
+                return;
+            }
+            if (scan.isIdle()) {
+                activeScans.add(scan);
+                effects.readChunk(scan.startRead(++lastRequestId, sentinel, limits.getChunkBytes()));
+            }
+        }
+    }
+
+    /** A lagging cursor delays barriers and so keeps chunks held, which throttles the reads. */
+    boolean canStartRead(ResourceLimits limits, long nowNanos) {
+        if (activeScans.size() == scans.size() || !readFailures.isRetryDue(nowNanos)) {
+            return false;
+        }
+        long readCount = activeScans.stream().filter(RangeScan::isReading).count();
+        long heldBytes = activeScans.stream().mapToLong(RangeScan::getHeldBytes).sum();
+        return readCount < limits.readCount()
+                && heldBytes + (readCount + 1) * limits.getChunkBytes() <= limits.scanBytes();
+    }
+
+    void completeRead(ChunkRequest request, EvaluatedChunk chunk, long nowNanos) {
+        findReader(request).ifPresent(scan -> {
+            if (readFailures.checkFreshness(chunk.sentinel(), scan.getLowWatermark(), nowNanos)) {
+                scan.holdChunk(chunk, barriers.requestBarrier());
+            } else {
+                discardChunk(scan);
+            }
+        });
+    }
+
+    void failRead(ChunkRequest request, Throwable failure, long nowNanos) {
+        findReader(request).ifPresent(scan -> {
+            readFailures.recordFailure(failure, nowNanos);
+            discardChunk(scan);
+        });
+    }
+
+    /**
+     * Merges one page of a chunk whose barrier has arrived, and returns false if there is no such chunk.
+     *
+     * @param afterDocument may append an entry; a new leader then scans the page again and finds fewer differences
+     */
+    boolean mergePage(ResourceLimits limits, Runnable afterDocument, long nowNanos) {
+        for (RangeScan scan : activeScans) {
+            if (scan.isMergeable(barriers)) {
+                mergePage(scan, limits, afterDocument, nowNanos);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void mergePage(RangeScan scan, ResourceLimits limits, Runnable afterDocument, long nowNanos) {
+        boolean isVerification = sequencer.getState() == StreamState.STREAMING;
+        boolean hasDocuments = scan.mergePage(index, limits.getEntryBytes(), (indexKey, previous, current, rows) -> {
+            if (isVerification && (IndexRecords.hasRows(previous) || IndexRecords.hasRows(current))) {
+                replacedCollection = scan.getCollection();
+            } else {
+                sequencer.applyDifference(indexKey, previous, current, rows);
+                afterDocument.run();
+            }
+        });
+        if (hasDocuments) {
+            catalog.markIndexed(scan.getCollection());
+        }
+        isPlanChanged = true;
+        EvaluatedChunk chunk = scan.releaseMergedChunk();
+        if (chunk == null) {
+            return;
+        }
+        scannedDocumentCount += chunk.documents().size();
+        scannedBytes += chunk.sourceBytes();
+        activeScans.remove(scan);
+        if (scan.isFinished()) {
+            scans.remove(scan);
+        }
+        if (scans.isEmpty()) {
+            // A drop during a scan looks like the end of a range, so a snapshot ends with another survey.
+            nextSurveyNanos = nowNanos;
+        }
+    }
+
+    /** Returns whether the index equals the source at the stream's position. */
+    boolean isComplete() {
+        return barriers.isObserved(completionBarrierIndex);
+    }
+
+    /** Returns a collection that changed without events. The caller must restart the snapshot before the next entry. */
+    @Nullable
+    String getReplacedCollection() {
+        return replacedCollection;
+    }
+
+    /** Adds the scan progress to the next entry, which holds the operations of the merged pages. */
+    void logPlan() {
+        if (isPlanChanged) {
+            isPlanChanged = false;
+            List<PendingRange> ranges =
+                    scans.stream().map(RangeScan::toPendingRange).toList();
+            var plan = new ScanPlan(
+                    reason,
+                    catalog.getIdentities(),
+                    ranges,
+                    estimatedDocumentCount,
+                    scannedDocumentCount,
+                    scannedBytes);
+            sequencer.addIndexChange(plan.toIndexChange());
+        }
+    }
+
+    Reason describeCompletion() {
+        return Reason.of(
+                ReplicatorError.SNAPSHOT_COMPLETED,
+                "The snapshot is complete and published: scannedDocumentCount=%d, scannedBytes=%d."
+                        .formatted(scannedDocumentCount, scannedBytes));
+    }
+
+    @Nullable
+    Reason findStall(long nowNanos) {
+        Reason stall = surveyFailures.findStall(nowNanos);
+        return stall != null ? stall : readFailures.findStall(nowNanos);
+    }
+
+    private void addRanges(List<PendingRange> ranges) {
+        Set<String> collections = ranges.stream().map(PendingRange::collection).collect(Collectors.toSet());
+        scans.removeIf(scan -> collections.contains(scan.getCollection()));
+        activeScans.retainAll(scans);
+        for (PendingRange range : ranges) {
+            scans.add(new RangeScan(range));
+            estimatedDocumentCount += range.estimatedDocumentCount();
+        }
+        isPlanChanged = true;
+        completionBarrierIndex = NO_BARRIER;
+        // The next survey's low watermark must follow this survey, or a lagging server would show a false drop.
+        surveyBarrierIndex = barriers.requestBarrier();
+    }
+
+    private @Nullable PendingSurvey takeSurvey(long surveyId) {
+        PendingSurvey survey = pendingSurvey;
+        if (survey == null || survey.id() != surveyId) {
+            return null;
+        }
+        pendingSurvey = null;
+        return survey;
+    }
+
+    private Optional<RangeScan> findReader(ChunkRequest request) {
+        return activeScans.stream().filter(scan -> scan.isReading(request)).findFirst();
+    }
+
+    private void discardChunk(RangeScan scan) {
+        scan.discardChunk();
+        activeScans.remove(scan);
+    }
+}

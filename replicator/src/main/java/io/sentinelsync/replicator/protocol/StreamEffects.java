@@ -1,0 +1,42 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.ResumeToken;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The I/O that {@link StreamProtocol} asks for. No method blocks or calls back before it returns. Results go to the
+ * protocol's {@code on...} methods, with the ID or request that was passed here.
+ */
+public interface StreamEffects {
+    /** A read of the first {@code maxDocumentCount} documents of {@code keys}. */
+    record ChunkRequest(long id, String collection, KeyRange keys, int maxDocumentCount) {}
+
+    /** Opens a cursor after {@code token}, or at the present, and fetches from it until {@link #closeCursor}. */
+    void openCursor(long cursorId, @Nullable ResumeToken token);
+
+    void closeCursor();
+
+    void requestBarrier(long nonce);
+
+    void reportDamage(long epoch, String reason);
+
+    /** Lists the stream's collections, and splits those that are not in {@code knownNames} into ranges. */
+    void surveyCollections(long surveyId, Set<String> knownNames);
+
+    void readChunk(ChunkRequest request);
+
+    /** Appends entries in call order. After a failure or a rejection, the caller discards the protocol instance. */
+    void appendEntry(Bytes entry, boolean answersRequests);
+
+    /** Asks for a call of {@link StreamProtocol#onTimer} at {@code deadlineNanos}, besides the periodic ones. */
+    void scheduleTimer(long deadlineNanos);
+
+    void recordEvent(Reason event);
+
+    /** Reports that a checkpoint at or after this leader's first barrier has committed. */
+    void confirmRecovery();
+}

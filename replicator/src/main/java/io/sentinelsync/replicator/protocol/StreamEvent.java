@@ -1,0 +1,18 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.source.ResumeToken;
+
+/** A change event after the work that needs no order: rule evaluation and parsing. */
+public sealed interface StreamEvent permits EvaluatedDocument, StreamEvent.Sentinel, StreamEvent.Discontinuity {
+    /**
+     * A write to the sentinel.
+     *
+     * @param knownEpoch the epoch record; read linearizably after the event if the event is beyond the local copy
+     */
+    record Sentinel(ResumeToken token, ParsedSentinel content, SentinelEpoch knownEpoch) implements StreamEvent {}
+
+    /** The source changed documents without describing the changes. */
+    record Discontinuity(String reason) implements StreamEvent {}
+}

@@ -1,0 +1,14 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.replicator.log.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader knows beyond its log.
+ *
+ * @param stall why the stream makes no progress, or null
+ * @param sourceSilenceNanos how long the stream has been waiting for a new sentinel event
+ */
+public record StreamHealth(@Nullable Reason stall, long lagNanos, long tokenAgeNanos, long sourceSilenceNanos) {
+    public static final StreamHealth INITIAL = new StreamHealth(null, 0, 0, 0);
+}

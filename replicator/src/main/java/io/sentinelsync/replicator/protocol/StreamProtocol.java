@@ -1,0 +1,409 @@
+package io.sentinelsync.replicator.protocol;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.StreamState;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.protocol.StreamEffects.ChunkRequest;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader of one stream for one term. Each method takes an input and the monotonic time, and asks {@link
+ * StreamEffects} for the I/O that follows. Time drives only pacing and retries (I2). Not thread-safe.
+ *
+ * <p>Logged transitions: SNAPSHOTTING or RESNAPSHOTTING to STREAMING, at the first sentinel event at which the scans are
+ * complete; STREAMING to RESNAPSHOTTING, when events may have been missed (I10); any state to RETIRED, on request.
+ */
+public final class StreamProtocol {
+    /** The period at which the caller invokes {@link #onTimer}. */
+    public static final Duration TIMER_PERIOD = Duration.ofMillis(100);
+
+    public static final Reason RETIREMENT =
+            Reason.of(ReplicatorError.STREAM_RETIRED, "The stream is sealed and publishes no more checkpoints.");
+
+    /** With this many entries uncommitted, only size creates another, so a slow log gets fewer and larger entries. */
+    private static final int MAX_PIPELINED_CHECKPOINTS = 3;
+
+    private final StreamEffects effects;
+    private final long stallTimeoutNanos;
+    private final Sequencer sequencer;
+    private final LogWriter log;
+    private final PositionTracker position;
+    private final CursorSupervisor cursor;
+    private final BarrierScheduler barriers;
+    private final CommitPacer pacer;
+    private final SnapshotScanner scanner;
+    private final SentinelValidator validator;
+    private ResourceLimits limits;
+    private long floorCheckpointId;
+    private long ruleSetCounter;
+    private boolean hasPublishedOwnBarrier;
+    private long logProgressNanos;
+    private @Nullable Reason suspension;
+    private boolean areScansPaused;
+
+    /** {@code applied} and {@code appliedIndex} must include every entry of earlier leaders. */
+    public StreamProtocol(
+            StreamId streamId,
+            String ruleSet,
+            ReplicatorSettings settings,
+            ResourceLimits limits,
+            AppliedState applied,
+            IndexReader appliedIndex,
+            RandomGenerator random,
+            StreamEffects effects,
+            long nowNanos) {
+        this.effects = effects;
+        this.limits = limits;
+        stallTimeoutNanos = settings.stallTimeout().toNanos();
+        var index = new IndexOverlay(appliedIndex);
+        sequencer = new Sequencer(ruleSet, applied.progress(), index);
+        log = new LogWriter(applied.head().position().hash(), sequencer, index, effects);
+        position = new PositionTracker(applied.progress().position(), nowNanos);
+        cursor = new CursorSupervisor(effects, stallTimeoutNanos, nowNanos);
+        barriers = new BarrierScheduler(streamId, random, effects);
+        pacer = new CommitPacer(settings, effects, nowNanos);
+        scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects, nowNanos);
+        validator = new SentinelValidator(effects);
+    }
+
+    public void onTimer(long nowNanos) {
+        pacer.markTimerFired();
+        advance(nowNanos);
+    }
+
+    public void onCursorOpened(long cursorId, long nowNanos) {
+        if (cursor.isCurrent(cursorId)) {
+            cursor.markOpen(nowNanos);
+            barriers.issueBarrier(getHighestKnownCounter(), nowNanos);
+        }
+    }
+
+    public void onEvents(long cursorId, List<StreamEvent> events, long nowNanos) {
+        for (StreamEvent event : events) {
+            if (!cursor.isCurrent(cursorId)) {
+                break;
+            }
+            cursor.markActive(nowNanos);
+            if (event instanceof EvaluatedDocument document) {
+                handleDocument(document, nowNanos);
+            } else if (event instanceof StreamEvent.Sentinel sentinel) {
+                handleSentinel(sentinel, nowNanos);
+            } else if (event instanceof StreamEvent.Discontinuity discontinuity) {
+                handleLostPosition(
+                        new ServiceException(ReplicatorError.CHANGE_STREAM_INVALIDATED, discontinuity.reason()),
+                        nowNanos);
+            }
+        }
+        advance(nowNanos);
+    }
+
+    public void onCursorFailed(long cursorId, Throwable failure, long nowNanos) {
+        if (!cursor.isCurrent(cursorId)) {
+            return;
+        }
+        if (failure instanceof SourceException source && source.getKind() == SourceException.Kind.POSITION_LOST) {
+            handleLostPosition(source, nowNanos);
+        } else {
+            cursor.recordFailure(failure, nowNanos);
+        }
+        advance(nowNanos);
+    }
+
+    public void onSurveyCompleted(long surveyId, CollectionSurvey survey, long nowNanos) {
+        scanner.completeSurvey(surveyId, survey, nowNanos);
+        advance(nowNanos);
+    }
+
+    public void onSurveyFailed(long surveyId, Throwable failure, long nowNanos) {
+        scanner.failSurvey(surveyId, failure, nowNanos);
+    }
+
+    public void onChunkRead(ChunkRequest request, EvaluatedChunk chunk, long nowNanos) {
+        scanner.completeRead(request, chunk, nowNanos);
+        advance(nowNanos);
+    }
+
+    public void onChunkFailed(ChunkRequest request, Throwable failure, long nowNanos) {
+        scanner.failRead(request, failure, nowNanos);
+    }
+
+    /** Reports that the oldest uncommitted entry was accepted and is part of the applied index. */
+    public void onEntryCommitted(long nowNanos) {
+        log.markOldestCommitted();
+        logProgressNanos = nowNanos;
+        advance(nowNanos);
+    }
+
+    /** Starts a re-snapshot, or restarts the incomplete snapshot, and runs {@code onCommitted} once that is logged. */
+    public void requestResnapshot(Runnable onCommitted, long nowNanos) {
+        checkState(!isRetired(), "A retired stream cannot re-snapshot.");
+        log.addCommitAction(onCommitted);
+        restartSnapshot(
+                Reason.of(ReplicatorError.RESNAPSHOT_REQUESTED, "An operator requested a re-snapshot."), nowNanos);
+        advance(nowNanos);
+    }
+
+    /** Appends the last entry of the log and stops reading the source. */
+    public void sealStream(long nowNanos) {
+        if (!isRetired()) {
+            cursor.closeCursor(nowNanos);
+            sequencer.retireStream();
+            recordOnCommit(RETIREMENT);
+            appendEntry(nowNanos);
+        }
+    }
+
+    /**
+     * Reports checkpoints of other streams of the rule set. A barrier that is issued afterwards and is not above them
+     * reveals a restore from backup that this stream's own position preceded.
+     *
+     * @param floorId the final checkpoint of the last retired stream; only higher ones are published
+     * @param otherCheckpointId a checkpoint that another stream has published, or 0
+     */
+    public void observeRuleSet(long floorId, long otherCheckpointId) {
+        floorCheckpointId = Math.max(floorCheckpointId, floorId);
+        long counter = CheckpointIds.toCounter(Math.max(floorId, otherCheckpointId));
+        if (counter > ruleSetCounter && counter > sequencer.getHighestCounter()) {
+            barriers.requestBarrier();
+        }
+        ruleSetCounter = Math.max(ruleSetCounter, counter);
+    }
+
+    /** Stops reading the source for {@code reason}, or continues from the position if it is null. */
+    public void setSuspension(@Nullable Reason reason) {
+        suspension = reason;
+    }
+
+    public void setLimits(ResourceLimits newLimits) {
+        limits = newLimits;
+    }
+
+    /** Stops new chunk reads while the readers of the log are too far behind. */
+    public void setScansPaused(boolean isPaused) {
+        areScansPaused = isPaused;
+    }
+
+    /** Returns false while the caller must stop fetching events because too much is uncommitted. */
+    public boolean hasAppendCapacity() {
+        return log.getUncommittedBytes() < limits.appendBytes();
+    }
+
+    public boolean isRetired() {
+        return sequencer.getState() == StreamState.RETIRED;
+    }
+
+    public StreamHealth getHealth(long nowNanos) {
+        if (isRetired()) {
+            return StreamHealth.INITIAL;
+        }
+        long silenceNanos = cursor.getSilenceNanos(nowNanos);
+        return new StreamHealth(
+                findStall(nowNanos),
+                Math.max(barriers.getLagNanos(nowNanos), silenceNanos),
+                position.hasPosition() ? pacer.getTokenAgeNanos(nowNanos) : 0,
+                silenceNanos);
+    }
+
+    private void handleDocument(EvaluatedDocument document, long nowNanos) {
+        switch (position.observeDocument(document.contentHash())) {
+            case APPLY -> {
+                scanner.observeChange(document);
+                sequencer.applyChange(document);
+                appendIfFull(nowNanos);
+            }
+            case RESNAPSHOT -> restartSnapshot(position.describeMismatch(), nowNanos);
+            case DISCARD -> {}
+        }
+    }
+
+    private void handleSentinel(StreamEvent.Sentinel event, long nowNanos) {
+        boolean isOwnBarrier = barriers.isCarriedBy(event.content());
+        switch (position.observeSentinel(event, isOwnBarrier, nowNanos)) {
+            case APPLY -> {
+                SentinelId previous = position.getLastSentinel();
+                Reason problem =
+                        validator.findProblem(previous, event, isOwnBarrier ? barriers.getCounterAtIssue() : 0);
+                if (problem == null) {
+                    applySentinel(event.token(), (SentinelDocument) event.content(), isOwnBarrier, nowNanos);
+                } else if (previous != null) {
+                    restartSnapshot(problem, nowNanos);
+                }
+            }
+            case RESNAPSHOT -> restartSnapshot(position.describeMismatch(), nowNanos);
+            case DISCARD -> {}
+        }
+    }
+
+    private void applySentinel(ResumeToken token, SentinelDocument sentinel, boolean isOwnBarrier, long nowNanos) {
+        cursor.markProgress(nowNanos);
+        position.advancePosition(token, sentinel.getId(), nowNanos);
+        sequencer.observeSentinel(sentinel);
+        if (isOwnBarrier) {
+            barriers.markObserved(nowNanos);
+        }
+        if (!position.hasPosition()) {
+            return;
+        }
+        boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
+        if ((isStreaming || scanner.isComplete()) && sequencer.createCheckpoint(floorCheckpointId)) {
+            boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
+            if (isFirstOfTerm) {
+                hasPublishedOwnBarrier = true;
+                log.addCommitAction(effects::confirmRecovery);
+            }
+            if (!isStreaming) {
+                recordOnCommit(scanner.describeCompletion());
+            }
+            if (isFirstOfTerm || !isStreaming || isAtOrBelowFloor()) {
+                appendEntry(nowNanos);
+            }
+        }
+        mergeChunks(nowNanos);
+        if (!areScansPaused) {
+            scanner.startReads(sentinel.getId(), limits, nowNanos);
+        }
+    }
+
+    private void handleLostPosition(ServiceException cause, long nowNanos) {
+        if (position.hasPosition()) {
+            restartSnapshot(Reason.fromFailure(cause), nowNanos);
+        } else {
+            cursor.recordFailure(cause, nowNanos);
+        }
+    }
+
+    private void restartSnapshot(Reason reason, long nowNanos) {
+        String effect = sequencer.getState() == StreamState.STREAMING
+                ? " The stream re-snapshots; tablets keep the last checkpoint until it completes."
+                : " The incomplete snapshot starts again.";
+        cursor.closeCursor(nowNanos);
+        position.discardPosition();
+        sequencer.beginSnapshot();
+        scanner.restartSnapshot(reason, nowNanos);
+        recordOnCommit(new Reason(reason.code(), reason.message() + effect));
+        appendEntry(nowNanos);
+    }
+
+    /** Takes every step that the last input made possible. */
+    private void advance(long nowNanos) {
+        if (isRetired()) {
+            return;
+        }
+        mergeChunks(nowNanos);
+        boolean hasData = sequencer.hasDataToPublish() || sequencer.hasDataAfterCheckpoint();
+        boolean isDataDue = hasData && pacer.checkDataDue(nowNanos);
+        boolean isKeepaliveDue = position.hasPosition() && pacer.isKeepaliveDue(nowNanos);
+        boolean isEntryDue = sequencer.hasAnsweredRequests()
+                || (isDataDue && sequencer.hasDataToPublish())
+                || (isKeepaliveDue && pacer.isTokenWorthLogging(position.getTokenReceivedAtNanos()));
+        if (isEntryDue && log.getUncommittedCount() < MAX_PIPELINED_CHECKPOINTS) {
+            appendEntry(nowNanos);
+        }
+        superviseCursor(nowNanos);
+        if (!cursor.isOpen()) {
+            return;
+        }
+        if (position.hasPosition()) {
+            scanner.surveyIfDue(requireNonNull(position.getLastSentinel()), nowNanos);
+        }
+        if (!position.hasPosition()
+                || (!isEntryDue && (isDataDue || isKeepaliveDue))
+                || isAtOrBelowFloor()
+                || (sequencer.getState() != StreamState.STREAMING && scanner.isComplete())
+                || (!areScansPaused && scanner.canStartRead(limits, nowNanos))) {
+            barriers.requestSentinelEvent();
+        }
+        barriers.sendBarrier(getHighestKnownCounter(), nowNanos);
+    }
+
+    private void superviseCursor(long nowNanos) {
+        if (suspension != null || !hasAppendCapacity() || (cursor.isOpen() && !barriers.isOutstanding())) {
+            cursor.markActive(nowNanos);
+            cursor.markProgress(nowNanos);
+        }
+        if (suspension != null) {
+            cursor.closeCursor(nowNanos);
+        } else {
+            cursor.closeIfSilent(barriers.getOutstandingNanos(nowNanos), nowNanos);
+            cursor.openIfDue(position, nowNanos);
+        }
+    }
+
+    /** Chunks use only half of the append capacity, so that the cursor keeps up during a snapshot. */
+    private void mergeChunks(long nowNanos) {
+        while (scanner.getReplacedCollection() == null) {
+            boolean canMerge = suspension == null && 2 * log.getUncommittedBytes() <= limits.appendBytes();
+            if (!canMerge || !scanner.mergePage(limits, () -> appendIfFull(nowNanos), nowNanos)) {
+                return;
+            }
+        }
+        String message = "The collection \"%s\" was dropped, renamed or replaced without change events."
+                .formatted(scanner.getReplacedCollection());
+        restartSnapshot(Reason.of(ReplicatorError.COLLECTION_REPLACED, message), nowNanos);
+    }
+
+    private void appendIfFull(long nowNanos) {
+        if (sequencer.getPendingBytes() > limits.getEntryBytes()) {
+            appendEntry(nowNanos);
+        }
+    }
+
+    private void appendEntry(long nowNanos) {
+        if (sequencer.hasDataToPublish()) {
+            pacer.markDataPublished(nowNanos);
+        }
+        if (position.hasPosition()) {
+            pacer.markTokenLogged(position.getTokenReceivedAtNanos());
+        }
+        if (log.getUncommittedCount() == 0) {
+            logProgressNanos = nowNanos;
+        }
+        scanner.logPlan();
+        log.appendEntry(position.getPosition());
+    }
+
+    private void recordOnCommit(Reason event) {
+        log.addCommitAction(() -> effects.recordEvent(event));
+    }
+
+    private boolean isAtOrBelowFloor() {
+        return sequencer.getState() == StreamState.STREAMING && sequencer.getLoggedCheckpointId() <= floorCheckpointId;
+    }
+
+    private long getHighestKnownCounter() {
+        return Math.max(ruleSetCounter, sequencer.getHighestCounter());
+    }
+
+    private @Nullable Reason findStall(long nowNanos) {
+        if (suspension != null) {
+            return suspension;
+        }
+        if (log.getUncommittedCount() > 0 && nowNanos - logProgressNanos >= stallTimeoutNanos) {
+            return Reason.of(ReplicatorError.LOG_COMMIT_TIMEOUT, """
+                    The stream's log has committed nothing for waitSeconds=%d, so tablets stay at the last checkpoint. \
+                    Remedy: check the disks and the network of the stream's members.\
+                    """.formatted(
+                            NANOSECONDS.toSeconds(nowNanos - logProgressNanos)));
+        }
+        Reason stall = cursor.findStall(nowNanos);
+        return stall != null ? stall : scanner.findStall(nowNanos);
+    }
+}
