@@ -1,4 +1,6 @@
 package io.sentinelsync.rules;
 
-/** An element of a checkpoint's {@code streams}. Its {@code errors} array is always empty. */
-public record ResolvedStream(String name, boolean isDefault) {}
+import java.util.List;
+
+/** An element of a checkpoint's {@code streams}: a sync stream or a bucket definition. */
+public record ResolvedStream(String name, boolean isDefault, List<StreamError> errors) {}

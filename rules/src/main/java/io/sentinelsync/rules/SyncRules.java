@@ -1,6 +1,7 @@
 package io.sentinelsync.rules;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rules.compiler.RulesCompiler;
 import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
@@ -14,15 +15,20 @@ import org.bson.BsonDocument;
 public interface SyncRules {
     int MAX_BUCKETS_PER_CONNECTION = 10_000;
 
+    /** The maximum length of a rules file, in characters. */
+    int MAX_FILE_LENGTH = 2 << 20;
+
+    /** A database name that every qualifier matches, for validation without a source. */
+    String ANY_DATABASE = "";
+
     /**
      * Compiles {@code text} for the source database {@code database}.
      *
      * @param fileName appears in diagnostics only
      * @throws RulesException if the text has any error
      */
-    @SuppressWarnings("DoNotCallSuggester")
     static SyncRules compile(String text, String fileName, String database) {
-        throw new RulesException(List.of(new Diagnostic(fileName, 1, "The rules compiler is not implemented yet.")));
+        return RulesCompiler.compileRules(text, fileName, database);
     }
 
     List<Diagnostic> getWarnings();

@@ -1,0 +1,189 @@
+package io.sentinelsync.rules.compiler;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.parser.CCJSqlParser;
+import net.sf.jsqlparser.parser.CCJSqlParserConstants;
+import net.sf.jsqlparser.parser.CCJSqlParserUtil;
+import net.sf.jsqlparser.parser.Token;
+import net.sf.jsqlparser.parser.TokenMgrException;
+
+/**
+ * Restricts JSqlParser, which accepts the union of many dialects, to the rules language by rewriting its tokens.
+ *
+ * <ul>
+ *   <li>Every word that is not a keyword of the language becomes a placeholder. So other dialects' keywords are valid
+ *       names, and the parser cannot accept a clause that the compiler would ignore.
+ *   <li>{@code -> 'key'} becomes the postfix cast {@code ::placeholder}, because the parser would take all of {@code
+ *       'key' || x} as the key.
+ *   <li>{@code CAST(x AS t)} and {@code substring(x FROM a FOR b)} become ordinary calls.
+ *   <li>An empty select list becomes {@code ?}.
+ * </ul>
+ *
+ * The output has one token per line, and the placeholder {@code _N} stands for the origin of line N + 1.
+ */
+final class SqlNormalizer {
+    private static final int MAX_TOKEN_COUNT = 50_000;
+    private static final int MAX_NESTING_DEPTH = 24;
+    private static final Set<String> KEYWORDS = splitWords(
+            "SELECT FROM WHERE AS JOIN INNER CROSS ON AND OR NOT IN IS ISNULL NOTNULL NULL TRUE FALSE BETWEEN CASE WHEN THEN ELSE END");
+    private static final Set<String> SYMBOLS =
+            splitWords("( ) [ ] , . ; :: = != <> < <= > >= + - * / % || & | << >> &&");
+    private static final Set<String> UNSUPPORTED_KEYWORDS = splitWords(
+            "DISTINCT HAVING LIMIT OFFSET UNION INTERSECT EXCEPT LIKE ILIKE USING WITH COLLATE LATERAL LEFT RIGHT FULL "
+                    + "OUTER NATURAL CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP LOCALTIME LOCALTIMESTAMP");
+    private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_$]*");
+    private static final Pattern NUMBER = Pattern.compile("(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
+
+    /** {@code origins} holds, for each line of {@code text}, the token that it was made from. */
+    record NormalizedSql(String text, List<SqlToken> origins) {}
+
+    private final List<SqlToken> tokens;
+    private final StringBuilder text = new StringBuilder();
+    private final List<SqlToken> origins = new ArrayList<>();
+    /** For each open parenthesis, bracket or CASE, the token before it. */
+    private final Deque<SqlToken> enclosingTokens = new ArrayDeque<>();
+
+    private int index;
+
+    private SqlNormalizer(List<SqlToken> tokens) {
+        this.tokens = tokens;
+    }
+
+    static NormalizedSql normalizeSql(String sql) {
+        var normalizer = new SqlNormalizer(readTokens(sql));
+        if (!normalizer.peekToken(0).hasImage("SELECT")) {
+            throw new QueryException("A query must start with SELECT, found '%s'."
+                    .formatted(normalizer.peekToken(0).image()));
+        }
+        for (; normalizer.index < normalizer.tokens.size(); normalizer.index++) {
+            normalizer.rewriteToken(normalizer.peekToken(0));
+        }
+        return new NormalizedSql(normalizer.text.toString(), normalizer.origins);
+    }
+
+    private static List<SqlToken> readTokens(String sql) {
+        List<SqlToken> tokens = new ArrayList<>();
+        CCJSqlParser lexer = CCJSqlParserUtil.newParser(sql + "\n");
+        int offset = 0;
+        try {
+            for (Token token = lexer.getNextToken();
+                    token.kind != CCJSqlParserConstants.EOF;
+                    token = lexer.getNextToken()) {
+                offset = token.absoluteBegin - 1;
+                tokens.add(new SqlToken(token.image.strip(), offset));
+                if (tokens.size() > MAX_TOKEN_COUNT) {
+                    throw new QueryException("The query exceeds the limit of " + MAX_TOKEN_COUNT + " tokens.");
+                }
+            }
+        } catch (TokenMgrException e) {
+            throw new QueryException(
+                    offset, "SQL syntax error: an invalid character, or an unterminated quote or comment.");
+        }
+        return tokens;
+    }
+
+    private void rewriteToken(SqlToken token) {
+        String image = token.image();
+        if (token.isQuotedIdentifier()) {
+            if (image.length() <= 2 || image.indexOf('\0') >= 0) {
+                throw token.createError("A quoted name must not be empty or contain a zero character.");
+            }
+            emitPlaceholder(token);
+        } else if (WORD.matcher(image).matches()) {
+            rewriteWord(token, image.toUpperCase(Locale.ROOT));
+        } else if (image.equals("->") || image.equals("->>")) {
+            rewriteJsonOperator(token);
+        } else if (SYMBOLS.contains(image)
+                || token.isStringLiteral()
+                || NUMBER.matcher(image).matches()) {
+            emitToken(image, token);
+        } else {
+            throw token.createError("'%s' is not supported in sync rules.".formatted(image));
+        }
+    }
+
+    private void rewriteWord(SqlToken token, String word) {
+        SqlToken next = peekToken(1);
+        if (peekToken(-1).hasImage(".") || peekToken(-1).hasImage("AS")) {
+            emitPlaceholder(token);
+        } else if (UNSUPPORTED_KEYWORDS.contains(word) || next.hasImage("BY")) {
+            throw token.createError("%s%s is not supported in sync rules. If it is a name, write it in double quotes."
+                    .formatted(word, next.hasImage("BY") ? " BY" : next.hasImage("JOIN") ? " JOIN" : ""));
+        } else if (isArgumentSeparator(word)) {
+            emitToken(",", token);
+        } else if (KEYWORDS.contains(word) || (word.equals("ARRAY") && next.hasImage("["))) {
+            emitToken(word, token);
+            if (word.equals("SELECT") && (next.hasImage("FROM") || next.hasImage("WHERE") || next.hasImage(""))) {
+                emitToken("?", token);
+            }
+        } else {
+            emitPlaceholder(token);
+        }
+    }
+
+    private boolean isArgumentSeparator(String word) {
+        SqlToken enclosing = enclosingTokens.peek();
+        if (enclosing != null && enclosing.hasImage("substring") && word.equals("FROM")) {
+            // FOR separates arguments only after FROM.
+            enclosingTokens.pop();
+            enclosingTokens.push(new SqlToken("substring FROM", enclosing.offset()));
+            return true;
+        }
+        return enclosing != null
+                && ((enclosing.hasImage("CAST") && word.equals("AS"))
+                        || (enclosing.hasImage("substring FROM") && word.equals("FOR")));
+    }
+
+    /** The origin of {@code ::} is the operator, and the origin of the placeholder is the key. */
+    private void rewriteJsonOperator(SqlToken operator) {
+        SqlToken key = peekToken(1);
+        if (!key.isStringLiteral() && !key.image().matches("\\d+")) {
+            throw operator.createError(
+                    "The right operand of %s must be a string literal or an array index.".formatted(operator.image()));
+        }
+        emitToken("::", operator);
+        emitPlaceholder(key);
+        index++;
+    }
+
+    private void emitPlaceholder(SqlToken origin) {
+        emitToken("_" + origins.size(), origin);
+    }
+
+    private void emitToken(String image, SqlToken origin) {
+        switch (image) {
+            case "(", "[", "CASE" -> enclosingTokens.push(peekToken(-1));
+            case ")", "]", "END" -> enclosingTokens.poll();
+            default -> {}
+        }
+        if (enclosingTokens.size() > MAX_NESTING_DEPTH) {
+            throw origin.createError("The query exceeds the nesting limit of " + MAX_NESTING_DEPTH + " levels.");
+        }
+        if (image.equals("[") && !peekToken(-1).hasImage("ARRAY")) {
+            throw origin.createError("Subscripts are not supported. Use the ->> operator, or ARRAY[...] for a list.");
+        }
+        // The parser accepts f(x).y and the outer join marker (+).
+        if ((image.equals(".") && peekToken(-1).hasImage(")"))
+                || (image.equals(")") && peekToken(-1).hasImage("+"))) {
+            throw origin.createError("SQL syntax error at '%s'.".formatted(image));
+        }
+        text.append(image).append('\n');
+        origins.add(origin);
+    }
+
+    /** Returns the token at {@code distance} from the current one, or an empty token outside the query. */
+    private SqlToken peekToken(int distance) {
+        int position = index + distance;
+        return position >= 0 && position < tokens.size() ? tokens.get(position) : new SqlToken("", 0);
+    }
+
+    private static Set<String> splitWords(String words) {
+        return Set.of(words.split(" ", -1));
+    }
+}

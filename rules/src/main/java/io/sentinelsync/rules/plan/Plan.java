@@ -1,0 +1,27 @@
+package io.sentinelsync.rules.plan;
+
+import com.google.common.hash.Hashing;
+import io.sentinelsync.rules.bson.BsonTranscoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** The internal form of a rules file of any dialect. */
+public record Plan(List<BucketSource> sources, List<Definition> definitions, BsonTranscoder transcoder) {
+    /** A query that fills the buckets named {@code prefix[...]}, and the first rule and line that produced it. */
+    public record BucketSource(String prefix, RowQuery query, String ruleName, int line) {}
+
+    /** A sync stream or a bucket definition. */
+    public record Definition(String name, boolean isDefault, List<Grant> grants) {}
+
+    /** Gives a connection the bucket {@code prefix[...]} for each result of {@code resolver}. */
+    public record Grant(String prefix, int priority, Resolver resolver) {}
+
+    /** Hashes everything that affects rows or buckets, which excludes line numbers. */
+    public String computeFingerprint() {
+        List<String> queries =
+                sources.stream().map(source -> source.prefix() + source.query()).toList();
+        return Hashing.sha256()
+                .hashString(List.of(queries, definitions, transcoder).toString(), StandardCharsets.UTF_8)
+                .toString();
+    }
+}

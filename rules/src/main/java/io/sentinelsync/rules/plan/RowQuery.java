@@ -1,0 +1,14 @@
+package io.sentinelsync.rules.plan;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns documents to buckets. The first {@code keyCount} outputs of {@code selection} are the bucket's parameters.
+ *
+ * @param projection null for a lookup, whose rows consist of the remaining outputs
+ */
+public record RowQuery(
+        CollectionPattern collections,
+        Selection selection,
+        int keyCount,
+        @Nullable Projection projection) {}

@@ -1,0 +1,118 @@
+package io.sentinelsync.rules.runtime;
+
+import com.google.common.collect.ImmutableSet;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rules.BucketResolution;
+import io.sentinelsync.rules.BucketRow;
+import io.sentinelsync.rules.Diagnostic;
+import io.sentinelsync.rules.LookupSource;
+import io.sentinelsync.rules.RequestContext;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.plan.CollectionPattern;
+import io.sentinelsync.rules.plan.Plan;
+import io.sentinelsync.rules.plan.Plan.BucketSource;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** The executable form of a {@link Plan}. */
+public final class CompiledRules implements SyncRules {
+    private final Plan plan;
+    private final List<Diagnostic> warnings;
+    private final BucketResolver resolver;
+    private final Map<String, DocumentEvaluator> evaluatorsByName = new LinkedHashMap<>();
+    /** In descending order, so the first prefix that matches a name is the longest. */
+    private final Map<String, DocumentEvaluator> evaluatorsByPrefix = new TreeMap<>(Comparator.reverseOrder());
+
+    public CompiledRules(Plan plan, List<Diagnostic> warnings) {
+        this.plan = plan;
+        this.warnings = List.copyOf(warnings);
+        resolver = new BucketResolver(plan.definitions());
+        for (BucketSource source : plan.sources()) {
+            CollectionPattern pattern = source.query().collections();
+            (pattern.isPrefix() ? evaluatorsByPrefix : evaluatorsByName)
+                    .computeIfAbsent(pattern.name(), name -> createEvaluator(pattern));
+        }
+    }
+
+    public Plan getPlan() {
+        return plan;
+    }
+
+    public Stream<BucketSource> streamSources(String collection) {
+        return plan.sources().stream()
+                .filter(source -> source.query().collections().matchesCollection(collection));
+    }
+
+    @Override
+    public List<Diagnostic> getWarnings() {
+        return warnings;
+    }
+
+    @Override
+    public String getFingerprint() {
+        return plan.computeFingerprint();
+    }
+
+    @Override
+    public Set<String> getCollectionNames() {
+        return ImmutableSet.copyOf(evaluatorsByName.keySet());
+    }
+
+    @Override
+    public Set<String> getCollectionPrefixes() {
+        return ImmutableSet.copyOf(evaluatorsByPrefix.keySet());
+    }
+
+    @Override
+    public boolean readsCollection(String collection) {
+        return findEvaluator(collection) != null;
+    }
+
+    @Override
+    public BsonDocument getScanFilter(String collection) {
+        return ScanFilters.uniteFilters(streamSources(collection)
+                .map(source -> ScanFilters.translateConjunction(
+                        source.query().selection().filters()))
+                .toList());
+    }
+
+    @Override
+    public List<BucketRow> evaluateDocument(String collection, Bytes bson) {
+        DocumentEvaluator evaluator = findEvaluator(collection);
+        return evaluator == null ? List.of() : evaluator.evaluateDocument(collection, bson);
+    }
+
+    @Override
+    public BucketResolution resolveBuckets(RequestContext request, LookupSource lookups) {
+        return resolver.resolveBuckets(request, lookups);
+    }
+
+    /** Combines the queries that apply to every collection of {@code pattern}. */
+    private DocumentEvaluator createEvaluator(CollectionPattern pattern) {
+        List<BucketSource> sources = streamSources(pattern.name())
+                .filter(source ->
+                        !pattern.isPrefix() || source.query().collections().isPrefix())
+                .toList();
+        return new DocumentEvaluator(sources, plan.transcoder());
+    }
+
+    private @Nullable DocumentEvaluator findEvaluator(String collection) {
+        DocumentEvaluator evaluator = evaluatorsByName.get(collection);
+        if (evaluator != null) {
+            return evaluator;
+        }
+        for (Map.Entry<String, DocumentEvaluator> entry : evaluatorsByPrefix.entrySet()) {
+            if (collection.startsWith(entry.getKey())) {
+                return entry.getValue();
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,45 @@
+package io.sentinelsync.rules.runtime;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rules.RulesError;
+import io.sentinelsync.rules.plan.Expr;
+import io.sentinelsync.rules.value.JsonFunctions;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON objects that the expressions of one subscription can read. Not thread-safe. */
+record RequestParameters(LazyObject auth, LazyObject connection, LazyObject subscription) {
+    @Nullable
+    Object getValue(Expr.Parameter parameter) {
+        LazyObject object = switch (parameter.kind()) {
+            case AUTH -> auth;
+            case CONNECTION -> connection;
+            case SUBSCRIPTION -> subscription;
+        };
+        return object.getValue(parameter);
+    }
+
+    /** A JSON object that is parsed on first use. */
+    static final class LazyObject {
+        private final String json;
+        private @Nullable JsonNode root;
+
+        LazyObject(String json) {
+            this.json = json;
+        }
+
+        private @Nullable Object getValue(Expr.Parameter parameter) {
+            if (root == null) {
+                root = JsonFunctions.tryParseJson(json);
+            }
+            if (!root.isObject() && !root.isNull()) {
+                throw new ServiceException(
+                        RulesError.INVALID_PARAMETERS,
+                        "The %s parameters of the request are not a JSON object.".formatted(parameter.kind()));
+            }
+            return parameter.path().isEmpty()
+                    ? json
+                    : JsonFunctions.toSqlValue(JsonFunctions.findNode(root, parameter.path()));
+        }
+    }
+}
