@@ -85,6 +85,11 @@ public final class BsonScanner {
         return getString(0);
     }
 
+    /** Returns the value, which is a 32-bit or 64-bit integer. */
+    public long getInteger() {
+        return type == BsonType.INT32 ? getInt(0) : getLong(0);
+    }
+
     /** Returns a scanner over the value, which is a document or an array. */
     public BsonScanner scanChildren() {
         return new BsonScanner(getValue());

@@ -1,0 +1,12 @@
+package io.sentinelsync.sentinel;
+
+import io.sentinelsync.core.ErrorCode;
+
+/** Error and event codes of the sentinel service. */
+public enum SentinelError implements ErrorCode {
+    SENTINEL_DAMAGED,
+    SENTINEL_REPAIRED,
+    SENTINEL_FOREIGN_EPOCH,
+    SENTINEL_WRITE_FAILED,
+    SENTINEL_WRITER_UNAVAILABLE
+}

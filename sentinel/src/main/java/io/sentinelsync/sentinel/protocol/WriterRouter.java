@@ -1,0 +1,113 @@
+package io.sentinelsync.sentinel.protocol;
+
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.sentinel.Stamp;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Decides which node receives this node's stamps: the first candidate that is not suspected, or this node if all are. A
+ * node is suspected from a failed heartbeat until a healthy one. Slow bumps alone cause heartbeats but no switch, because
+ * a second writer makes a hot document slower still. Not thread-safe.
+ */
+public final class WriterRouter {
+    /** Beyond this, the oldest stamps are left to their callers' resends. */
+    private static final int MAX_UNACKNOWLEDGED = 1 << 15;
+
+    /** Stamps to send to {@code writer}. */
+    public record Submission(NodeId writer, List<Stamp> stamps) {}
+
+    private final NodeId localNode;
+    private final long heartbeatIntervalNanos;
+    private final Set<NodeId> suspects = new TreeSet<>();
+    private final Set<NodeId> awaitedHeartbeats = new HashSet<>();
+
+    /** Maps each stamp to the time of its first submission, in ascending order. */
+    private final Map<Stamp, Long> unacknowledged = new LinkedHashMap<>();
+
+    private List<NodeId> candidates = List.of();
+    private NodeId writer;
+
+    public WriterRouter(NodeId localNode, Duration heartbeatInterval) {
+        this.localNode = localNode;
+        this.heartbeatIntervalNanos = heartbeatInterval.toNanos();
+        this.writer = localNode;
+    }
+
+    public NodeId getWriter() {
+        return writer;
+    }
+
+    /** Sets the candidates, in the order on which all nodes agree. Returns what to resend if the writer changes. */
+    public Optional<Submission> setCandidates(List<NodeId> orderedNodes) {
+        candidates = List.copyOf(orderedNodes);
+        suspects.retainAll(candidates);
+        return selectWriter();
+    }
+
+    public Submission addStamp(Stamp stamp, long nowNanos) {
+        unacknowledged.putIfAbsent(stamp, nowNanos);
+        if (unacknowledged.size() > MAX_UNACKNOWLEDGED) {
+            unacknowledged.remove(unacknowledged.keySet().iterator().next());
+        }
+        return new Submission(writer, List.of(stamp));
+    }
+
+    public void acknowledgeStamps(List<Stamp> stamps) {
+        stamps.forEach(unacknowledged::remove);
+    }
+
+    /**
+     * Returns the nodes that need a heartbeat: the suspects, and the writer if a stamp is overdue. Call it once per
+     * heartbeat interval, and {@link #completeHeartbeat} for each node.
+     */
+    public List<NodeId> startHeartbeats(long nowNanos) {
+        Set<NodeId> targets = new TreeSet<>(suspects);
+        if (!unacknowledged.isEmpty()
+                && nowNanos - unacknowledged.values().iterator().next() >= heartbeatIntervalNanos) {
+            targets.add(writer);
+        }
+        targets.removeAll(awaitedHeartbeats);
+        awaitedHeartbeats.addAll(targets);
+        return List.copyOf(targets);
+    }
+
+    /**
+     * Returns what to resend if the writer changes.
+     *
+     * @param isHealthy whether {@code node} answered in time that it can write to the source
+     */
+    public Optional<Submission> completeHeartbeat(NodeId node, boolean isHealthy) {
+        awaitedHeartbeats.remove(node);
+        if (!isHealthy) {
+            return suspectNode(node);
+        }
+        suspects.remove(node);
+        return selectWriter();
+    }
+
+    /** Records that {@code node} refused or lost a submission. Returns what to resend if the writer changes. */
+    public Optional<Submission> suspectNode(NodeId node) {
+        if (candidates.contains(node)) {
+            suspects.add(node);
+        }
+        return selectWriter();
+    }
+
+    private Optional<Submission> selectWriter() {
+        NodeId previousWriter = writer;
+        writer = candidates.stream()
+                .filter(node -> !suspects.contains(node))
+                .findFirst()
+                .orElse(localNode);
+        return writer.equals(previousWriter) || unacknowledged.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Submission(writer, List.copyOf(unacknowledged.keySet())));
+    }
+}

@@ -1,0 +1,48 @@
+package io.sentinelsync.sentinel.service;
+
+import io.sentinelsync.cluster.rpc.Lane;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.Stamp.Barrier;
+import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
+import java.util.List;
+
+/** The RPC methods of the sentinel writer. */
+final class SentinelMethods {
+    private static final int FORMAT_VERSION = 1;
+
+    /** Completes when the source has acknowledged bumps that carry all the stamps. */
+    static final RpcMethod<List<Stamp>, Boolean> SUBMIT = new RpcMethod<>(
+            "sentinel.submit",
+            Lane.CONTROL,
+            new Codec<>(
+                    (stamps, writer) -> writer.writeByte(FORMAT_VERSION).writeList(stamps, SentinelMethods::writeStamp),
+                    reader -> reader.checkVersion("sentinel submission", FORMAT_VERSION)
+                            .readList(SentinelMethods::readStamp)),
+            RpcMethod.ACKNOWLEDGEMENT);
+
+    /** Returns whether the node can write to the source. */
+    static final RpcMethod<Boolean, Boolean> HEARTBEAT =
+            new RpcMethod<>("sentinel.heartbeat", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
+
+    private SentinelMethods() {}
+
+    private static void writeStamp(Stamp stamp, BinaryWriter writer) {
+        writer.writeBoolean(stamp instanceof Barrier);
+        if (stamp instanceof Barrier barrier) {
+            writer.writeLong(barrier.streamId().value()).writeLong(barrier.nonce());
+        } else if (stamp instanceof CheckpointRequest request) {
+            writer.writeString(request.ruleSet()).writeLong(request.userKey()).writeLong(request.nonce());
+        }
+    }
+
+    private static Stamp readStamp(BinaryReader reader) {
+        return reader.readBoolean()
+                ? new Barrier(new StreamId(reader.readLong()), reader.readLong())
+                : new CheckpointRequest(reader.readString(), reader.readLong(), reader.readLong());
+    }
+}

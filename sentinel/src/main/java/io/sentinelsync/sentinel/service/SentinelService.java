@@ -1,0 +1,161 @@
+package io.sentinelsync.sentinel.service;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Gauge;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.protocol.WriterRouter;
+import io.sentinelsync.sentinel.protocol.WriterRouter.Submission;
+import io.sentinelsync.source.SentinelStore;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.function.Function;
+
+/** Sends this node's stamps to the sentinel writer, and acts as the writer for any node that selects it. */
+public final class SentinelService implements SentinelClient, AutoCloseable {
+    /** Heartbeats detect failures. This timeout only ends a call whose response was lost. */
+    private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Prefers active nodes, and among them replicators, which need a route to the source anyway. */
+    private static final Comparator<NodeRecord> WRITER_ORDER = Comparator.comparing(
+                    (NodeRecord node) -> !node.acceptsPlacement())
+            .thenComparing(node -> !node.hasRole(Role.REPLICATOR))
+            .thenComparing(NodeRecord::id);
+
+    private final ClusterContext context;
+    private final SentinelSettings settings;
+    private final SentinelUpdater updater;
+    private final SentinelWriter writer;
+
+    /** Guarded by its own monitor, which is never held during a call. */
+    private final WriterRouter router;
+
+    private final Metadata.Subscription subscription;
+    private final ScheduledFuture<?> heartbeatTask;
+
+    private SentinelService(ClusterContext context, SentinelStore store, SentinelSettings settings) {
+        this.context = context;
+        this.settings = settings;
+        Metadata metadata = context.getMetadata();
+        updater = new SentinelUpdater(store, metadata, context.getEventLog());
+        writer = new SentinelWriter(updater, settings, context.getEventLog(), context.getMeterRegistry());
+        router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
+        Gauge.builder(
+                        "sentinelsync.sentinel.epoch",
+                        () -> SentinelUpdater.getEpoch(metadata.getSnapshot()).epoch())
+                .register(context.getMeterRegistry());
+        Rpc rpc = context.getRpc();
+        rpc.register(SentinelMethods.SUBMIT, writer::submitStamps);
+        rpc.register(
+                SentinelMethods.HEARTBEAT,
+                request -> CompletableFuture.completedFuture(writer.isHealthy() && store.isReachable()));
+        subscription = metadata.subscribe(this::updateCandidates);
+        long intervalNanos = settings.heartbeatInterval().toNanos();
+        heartbeatTask = rpc.getEventLoops()
+                .scheduleWithFixedDelay(this::sendHeartbeats, intervalNanos, intervalNanos, NANOSECONDS);
+    }
+
+    public static SentinelService start(ClusterContext context, SentinelStore store, SentinelSettings settings) {
+        return new SentinelService(context, store, settings);
+    }
+
+    @Override
+    public void requestBarrier(StreamId streamId, long nonce) {
+        addStamp(new Stamp.Barrier(streamId, nonce));
+    }
+
+    @Override
+    public void requestCheckpoint(String ruleSet, long userKey, long nonce) {
+        addStamp(new Stamp.CheckpointRequest(ruleSet, userKey, nonce));
+    }
+
+    @Override
+    public void reportDamage(long epoch, String reason) {
+        updater.reportDamage(epoch, reason);
+    }
+
+    /** Returns the node to which this node sends its stamps. */
+    public NodeId getWriter() {
+        return applyToRouter(WriterRouter::getWriter);
+    }
+
+    /** Returns the number of bumps that this node has written. */
+    public long getBumpCount() {
+        return writer.getBumpCount();
+    }
+
+    @Override
+    public void close() {
+        heartbeatTask.cancel(false);
+        subscription.close();
+        writer.close();
+    }
+
+    private void addStamp(Stamp stamp) {
+        sendSubmission(applyToRouter(state -> state.addStamp(stamp, System.nanoTime())));
+    }
+
+    private void updateCandidates(MetadataSnapshot snapshot) {
+        List<NodeId> nodes = snapshot.list(NodeRecord.TABLE).stream()
+                .sorted(WRITER_ORDER)
+                .map(NodeRecord::id)
+                .toList();
+        applyToRouter(state -> state.setCandidates(nodes)).ifPresent(this::sendSubmission);
+    }
+
+    private void sendSubmission(Submission submission) {
+        callNode(submission.writer(), SentinelMethods.SUBMIT, submission.stamps(), SUBMIT_TIMEOUT)
+                .whenComplete((result, failure) -> {
+                    if (failure == null) {
+                        synchronized (router) {
+                            router.acknowledgeStamps(submission.stamps());
+                        }
+                    } else {
+                        applyToRouter(state -> state.suspectNode(submission.writer()))
+                                .ifPresent(this::sendSubmission);
+                    }
+                });
+    }
+
+    private void sendHeartbeats() {
+        for (NodeId node : applyToRouter(state -> state.startHeartbeats(System.nanoTime()))) {
+            callNode(node, SentinelMethods.HEARTBEAT, true, settings.heartbeatTimeout())
+                    .exceptionally(failure -> false)
+                    .thenAccept(isHealthy -> applyToRouter(state -> state.completeHeartbeat(node, isHealthy))
+                            .ifPresent(this::sendSubmission));
+        }
+    }
+
+    private <Q> CompletableFuture<Boolean> callNode(
+            NodeId node, RpcMethod<Q, Boolean> method, Q request, Duration timeout) {
+        Rpc rpc = context.getRpc();
+        // Any node can write, so this one stands in for a node that has just left the cluster.
+        Address address = context.getMetadata()
+                .getSnapshot()
+                .get(NodeRecord.TABLE.getKey(node))
+                .filter(record -> !node.equals(context.getNodeId()))
+                .map(NodeRecord::address)
+                .orElse(rpc.getAddress());
+        return rpc.call(address, method, request, timeout);
+    }
+
+    private <T> T applyToRouter(Function<WriterRouter, T> operation) {
+        synchronized (router) {
+            return operation.apply(router);
+        }
+    }
+}

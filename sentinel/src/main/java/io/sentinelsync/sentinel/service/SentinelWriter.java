@@ -1,0 +1,212 @@
+package io.sentinelsync.sentinel.service;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.protocol.BumpScheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges the stamps that this node receives into bumps, on its own thread, and retries until the source acknowledges
+ * them. Every node has one; it is idle unless some node has selected it. Thread-safe.
+ */
+final class SentinelWriter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SentinelWriter.class);
+    private static final int MAX_QUEUE_LENGTH = 1 << 16;
+    private static final long RETRY_DELAY_MILLIS = 50;
+
+    /** The first retry is immediate, on another server; this many failures in a row make the node unhealthy. */
+    private static final int UNHEALTHY_FAILURE_COUNT = 10;
+
+    private record Waiter(long sequence, long submittedNanos, CompletableFuture<Boolean> acknowledgement) {}
+
+    private final SentinelUpdater updater;
+    private final EventLog eventLog;
+    private final Timer waitTimer;
+    private final Timer writeTimer;
+    private final Counter bumpCounter;
+    private final Counter stampCounter;
+    private final Counter failureCounter;
+    private final RateLimiter warningLimiter = RateLimiter.create(0.2);
+    private final Thread thread = new Thread(this::runLoop, "sentinel-writer");
+
+    // The lock guards the scheduler and the waiters.
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition stampAdded = lock.newCondition();
+    private final BumpScheduler scheduler;
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
+
+    private final AtomicInteger consecutiveFailures = new AtomicInteger();
+    private volatile boolean closed;
+
+    SentinelWriter(SentinelUpdater updater, SentinelSettings settings, EventLog eventLog, MeterRegistry meters) {
+        this.updater = updater;
+        this.eventLog = eventLog;
+        scheduler = new BumpScheduler(settings.getMinBumpInterval(), settings.maxStampsPerBump());
+        waitTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "bump_wait");
+        writeTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "source_write");
+        bumpCounter = meters.counter("sentinelsync.sentinel.bumps");
+        stampCounter = meters.counter("sentinelsync.sentinel.stamps");
+        failureCounter = meters.counter("sentinelsync.sentinel.failures");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** Completes when the source has acknowledged bumps that started after this call and carry all {@code stamps}. */
+    CompletableFuture<Boolean> submitStamps(List<Stamp> stamps) {
+        lock.lock();
+        try {
+            if (closed || Math.max(waiters.size(), scheduler.getPendingCount()) >= MAX_QUEUE_LENGTH) {
+                return CompletableFuture.failedFuture(createUnavailableError());
+            }
+            if (scheduler.getPendingCount() == 0) {
+                stampAdded.signal();
+            }
+            long sequence = 0;
+            for (Stamp stamp : stamps) {
+                sequence = scheduler.addStamp(stamp);
+            }
+            var waiter = new Waiter(sequence, System.nanoTime(), new CompletableFuture<>());
+            waiters.add(waiter);
+            return waiter.acknowledgement();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    boolean isHealthy() {
+        return !closed && consecutiveFailures.get() < UNHEALTHY_FAILURE_COUNT;
+    }
+
+    long getBumpCount() {
+        return (long) bumpCounter.count();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+        removeWaiters(Long.MAX_VALUE)
+                .forEach(waiter -> waiter.acknowledgement().completeExceptionally(createUnavailableError()));
+    }
+
+    private void runLoop() {
+        try {
+            boolean previousSucceeded = true;
+            while (!closed) {
+                boolean succeeded = attemptBump(awaitBump());
+                if (!succeeded && !previousSucceeded) {
+                    Thread.sleep(RETRY_DELAY_MILLIS);
+                }
+                previousSucceeded = succeeded;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private List<Stamp> awaitBump() throws InterruptedException {
+        lock.lock();
+        try {
+            while (true) {
+                long nowNanos = System.nanoTime();
+                List<Stamp> stamps = scheduler.startBump(nowNanos);
+                if (!stamps.isEmpty()) {
+                    return stamps;
+                }
+                stampAdded.awaitNanos(scheduler.getDelayNanos(nowNanos).orElse(Long.MAX_VALUE));
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private boolean attemptBump(List<Stamp> stamps) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        boolean acknowledged = false;
+        try {
+            acknowledged = updater.writeBump(stamps);
+        } catch (ExecutionException | RuntimeException e) {
+            recordFailure(ServiceException.from(e));
+        }
+        long endNanos = System.nanoTime();
+        for (Waiter waiter : finishBump(acknowledged)) {
+            waitTimer.record(startNanos - waiter.submittedNanos(), NANOSECONDS);
+            waiter.acknowledgement().complete(true);
+        }
+        if (acknowledged) {
+            consecutiveFailures.set(0);
+            writeTimer.record(endNanos - startNanos, NANOSECONDS);
+            bumpCounter.increment();
+            stampCounter.increment(stamps.size());
+        }
+        return acknowledged;
+    }
+
+    /** Returns the waiters whose stamps are now all written. */
+    private List<Waiter> finishBump(boolean acknowledged) {
+        lock.lock();
+        try {
+            if (acknowledged) {
+                return removeWaiters(scheduler.completeBump());
+            }
+            scheduler.failBump();
+            return List.of();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private List<Waiter> removeWaiters(long throughSequence) {
+        lock.lock();
+        try {
+            List<Waiter> removed = new ArrayList<>();
+            while (!waiters.isEmpty() && waiters.element().sequence() <= throughSequence) {
+                removed.add(waiters.remove());
+            }
+            return removed;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void recordFailure(ServiceException failure) {
+        if (closed) {
+            return;
+        }
+        failureCounter.increment();
+        String message = "This node cannot write the sentinel, so checkpoints are delayed (%s). %s"
+                .formatted(failure.getCode(), failure.getMessage());
+        if (consecutiveFailures.incrementAndGet() == UNHEALTHY_FAILURE_COUNT) {
+            eventLog.recordEvent(SentinelError.SENTINEL_WRITE_FAILED, null, message);
+        } else if (warningLimiter.tryAcquire()) {
+            LOG.warn(message, ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR) ? failure : null);
+        }
+    }
+
+    private ServiceException createUnavailableError() {
+        return new ServiceException(
+                SentinelError.SENTINEL_WRITER_UNAVAILABLE,
+                closed
+                        ? "The sentinel writer is stopping."
+                        : "The sentinel writer has %d queued stamps.".formatted(MAX_QUEUE_LENGTH));
+    }
+}

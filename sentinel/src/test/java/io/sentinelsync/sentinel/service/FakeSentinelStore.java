@@ -1,0 +1,94 @@
+package io.sentinelsync.sentinel.service;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SentinelStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+
+/** One node's connection to a sentinel in memory. */
+final class FakeSentinelStore implements SentinelStore {
+    /** The source's side, shared by all connections. */
+    static final class Database {
+        private final List<SentinelDocument> events = new ArrayList<>();
+        private Bytes sentinel;
+
+        synchronized Bytes getSentinel() {
+            return sentinel;
+        }
+
+        /** Changes the sentinel without an event, as a restore from backup does. */
+        synchronized void restoreSentinel(Bytes backup) {
+            sentinel = backup;
+        }
+
+        synchronized SentinelDocument getLastEvent() {
+            return events.get(events.size() - 1);
+        }
+
+        synchronized List<SentinelDocument> getEvents() {
+            return List.copyOf(events);
+        }
+
+        private void writeSentinel(BsonDocument document) {
+            sentinel = RawBson.encodeDocument(document);
+            events.add((SentinelDocument) SentinelDocument.parse(sentinel));
+        }
+    }
+
+    private final Database database;
+    volatile Runnable beforeWrite = () -> {};
+    volatile Runnable afterBump = () -> {};
+    volatile boolean reachable = true;
+
+    FakeSentinelStore(Database database) {
+        this.database = database;
+    }
+
+    @Override
+    public Bytes readSentinel() {
+        return database.getSentinel();
+    }
+
+    @Override
+    public OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
+        beforeWrite.run();
+        synchronized (database) {
+            if (!(SentinelDocument.parse(readSentinel()) instanceof SentinelDocument current)
+                    || current.epoch() != epoch
+                    || current.counter() < minCounter
+                    || current.counter() >= ceiling) {
+                return OptionalLong.empty();
+            }
+            BsonDocument next = current.toBsonDocument().append(COUNTER_FIELD, new BsonInt64(current.counter() + 1));
+            next.putAll(fields);
+            database.writeSentinel(next);
+            afterBump.run();
+            return OptionalLong.of(current.counter() + 1);
+        }
+    }
+
+    @Override
+    public boolean replaceSentinel(Bytes expected, BsonDocument replacement) {
+        beforeWrite.run();
+        synchronized (database) {
+            Bytes current = readSentinel();
+            boolean matches = (current == null) == (expected == null)
+                    && SentinelDocument.parse(current).epoch()
+                            == SentinelDocument.parse(expected).epoch();
+            if (matches) {
+                database.writeSentinel(replacement);
+            }
+            return matches;
+        }
+    }
+
+    @Override
+    public boolean isReachable() {
+        return reachable;
+    }
+}

@@ -1,0 +1,185 @@
+package io.sentinelsync.sentinel.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.Liveness;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.raft.RaftHost;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcSettings;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three services with real RPC, on a sentinel and metadata in memory. */
+class SentinelServiceTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final FakeSentinelStore.Database database = new FakeSentinelStore.Database();
+    private final FakeMetadata metadata = new FakeMetadata();
+    private final CompletableFuture<Boolean> faultEnd = new CompletableFuture<>();
+    private final List<Node> nodes = Stream.of("a", "b", "c").map(Node::new).toList();
+    private final Node preferredWriter = nodes.get(0);
+    private final Node requester = nodes.get(2);
+
+    @AfterEach
+    void closeNodes() {
+        faultEnd.complete(true);
+        nodes.forEach(Node::stopNode);
+    }
+
+    @Test
+    void mergesRequestsOfAllNodesIntoFewBumps() {
+        int requestCount = 6000;
+        for (int nonce = 0; nonce < requestCount; nonce++) {
+            nodes.get(nonce % nodes.size()).service.requestCheckpoint("default", 1, nonce);
+        }
+
+        await().atMost(TIMEOUT).until(() -> getWrittenNonces().size() == requestCount);
+        assertThat(database.getEvents())
+                .hasSizeLessThan(requestCount / 2)
+                .allMatch(event -> event.requests().size() <= 1024);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stopped", "paused", "sourceUnreachable", "writesRejected"})
+    void resendsStampToAnotherNodeWhenWriterFails(String fault) {
+        confirmRequest(1);
+        switch (fault) {
+            case "stopped" -> preferredWriter.stopNode();
+            case "paused" -> preferredWriter.rpc.getEventLoops().forEach(loop -> loop.execute(faultEnd::join));
+            case "sourceUnreachable" -> {
+                preferredWriter.store.beforeWrite = faultEnd::join;
+                preferredWriter.store.reachable = false;
+            }
+            default -> preferredWriter.store.beforeWrite = SentinelServiceTest::failWrite;
+        }
+
+        confirmRequest(2);
+        confirmRequest(3);
+
+        assertThat(requester.service.getWriter()).isNotEqualTo(preferredWriter.id);
+    }
+
+    @Test
+    void returnsToPreferredWriterAfterSourceOutage() {
+        nodes.forEach(node -> node.store.beforeWrite = SentinelServiceTest::failWrite);
+        requester.service.requestCheckpoint("default", 1, 1);
+        await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(requester.id));
+
+        nodes.forEach(node -> node.store.beforeWrite = () -> {});
+
+        await().atMost(TIMEOUT)
+                .until(() -> getWrittenNonces().contains(1L)
+                        && requester.service.getWriter().equals(preferredWriter.id));
+    }
+
+    @Test
+    void keepsEpochWhenBumpsApplyWithoutAcknowledgement() {
+        nodes.forEach(node -> node.store.afterBump = SentinelServiceTest::failWrite);
+        confirmRequest(1);
+        nodes.forEach(node -> node.store.afterBump = () -> {});
+
+        confirmRequest(2);
+
+        assertThat(database.getLastEvent().epoch()).isEqualTo(1);
+    }
+
+    private void confirmRequest(long nonce) {
+        requester.service.requestCheckpoint("default", 1, nonce);
+        await().atMost(TIMEOUT).until(() -> getWrittenNonces().contains(nonce));
+    }
+
+    private Set<Long> getWrittenNonces() {
+        return database.getEvents().stream()
+                .flatMap(event -> event.requests().stream())
+                .map(Stamp.CheckpointRequest::nonce)
+                .collect(Collectors.toSet());
+    }
+
+    private static void failWrite() {
+        throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "Injected failure.");
+    }
+
+    private final class Node implements ClusterContext {
+        private final NodeId id;
+        private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
+        private final FakeSentinelStore store = new FakeSentinelStore(database);
+        private final SentinelService service;
+
+        Node(String name) {
+            id = new NodeId(name);
+            NodeRecord record = NodeRecord.createActive(id, rpc.getAddress(), "zone", Set.of(Role.values()));
+            metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
+            service = SentinelService.start(this, store, SentinelSettings.createDefault());
+        }
+
+        void stopNode() {
+            service.close();
+            rpc.close();
+        }
+
+        @Override
+        public NodeId getNodeId() {
+            return id;
+        }
+
+        @Override
+        public Rpc getRpc() {
+            return rpc;
+        }
+
+        @Override
+        public Metadata getMetadata() {
+            return metadata;
+        }
+
+        @Override
+        public RaftHost getRaftHost() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Liveness getLiveness() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public EventLog getEventLog() {
+            return (code, streamId, message) -> {};
+        }
+
+        @Override
+        public MeterRegistry getMeterRegistry() {
+            return new SimpleMeterRegistry();
+        }
+
+        @Override
+        public boolean isCoordinator() {
+            return false;
+        }
+
+        @Override
+        public void reportFatalError(Throwable failure) {
+            throw new AssertionError(failure);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.sentinelsync.sentinel.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SentinelUpdaterTest {
+    private final FakeSentinelStore.Database database = new FakeSentinelStore.Database();
+    private final FakeMetadata metadata = new FakeMetadata();
+    private final List<ErrorCode> recordedEvents = new ArrayList<>();
+    private final SentinelUpdater updater = createUpdater(new FakeSentinelStore(database));
+
+    @AfterEach
+    void checkThatCountersOnlyRose() {
+        assertThat(database.getEvents())
+                .map(SentinelDocument::counter)
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void createsSentinelOnEmptySourceWithoutReportingDamage() {
+        SentinelDocument bump = writeBump(updater);
+
+        assertThat(List.of(bump.epoch(), bump.counter())).containsExactly(1L, 2L);
+        assertThat(recordedEvents).isEmpty();
+    }
+
+    @Test
+    void startsNewEpochWhenBackupLowersCounterOfSameEpoch() {
+        Bytes backup = writeBump(updater).toBytes();
+        writeBump(updater);
+
+        database.restoreSentinel(backup);
+
+        assertThat(writeBump(updater).epoch()).isEqualTo(2);
+        assertThat(recordedEvents).containsExactly(SentinelError.SENTINEL_DAMAGED, SentinelError.SENTINEL_REPAIRED);
+    }
+
+    @Test
+    void startsNewEpochWhenBackupRestoresOlderEpochWithoutAnyEvent() {
+        Bytes backup = writeBump(updater).toBytes();
+        database.restoreSentinel(null);
+        assertThat(writeBump(updater).epoch()).isEqualTo(2);
+
+        database.restoreSentinel(backup);
+
+        assertThat(writeBump(createUpdater(new FakeSentinelStore(database))).epoch())
+                .isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1099511627776", "1,9223372036854775807", "9223372036854775807,5"})
+    void doesNotContinueFromHugeValue(long epoch, long counter) {
+        writeBump(updater);
+        long ceiling = getEpoch().ceiling();
+
+        database.restoreSentinel(createSentinel(epoch, counter));
+
+        SentinelDocument bump = writeBump(updater);
+        assertThat(List.of(bump.epoch(), bump.counter())).containsExactly(2L, ceiling + 2);
+    }
+
+    @Test
+    void advancesOnceWhenSeveralNodesReportOneEpoch() {
+        writeBump(updater);
+        metadata.staleCopy = metadata.getSnapshot();
+
+        updater.reportDamage(1, "first");
+        createUpdater(new FakeSentinelStore(database)).reportDamage(1, "second");
+
+        assertThat(getEpoch().epoch()).isEqualTo(2);
+        assertThat(recordedEvents).containsExactly(SentinelError.SENTINEL_DAMAGED);
+    }
+
+    @Test
+    void ignoresRepairOfNodeThatPausedUntilLaterEpoch() {
+        writeBump(updater);
+        updater.reportDamage(1, "first");
+        var pausedStore = new FakeSentinelStore(database);
+        pausedStore.beforeWrite = () -> {
+            pausedStore.beforeWrite = () -> {};
+            writeBump(updater);
+            updater.reportDamage(2, "second");
+            writeBump(updater);
+        };
+
+        assertThat(writeBump(createUpdater(pausedStore)).epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void reportsNoDamageWhenBumpUsedOutdatedRecord() throws Exception {
+        writeBump(updater);
+        MetadataSnapshot firstEpoch = metadata.getSnapshot();
+        updater.reportDamage(1, "first");
+        writeBump(updater);
+        metadata.staleCopy = firstEpoch;
+
+        assertThat(updater.writeBump(List.of())).isFalse();
+        assertThat(getEpoch().epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void continuesAboveSentinelOfLostCluster() {
+        database.restoreSentinel(createSentinel(7, 5_000_000_000L));
+
+        SentinelDocument bump = writeBump(updater);
+
+        assertThat(bump.epoch()).isEqualTo(8);
+        assertThat(bump.counter()).isGreaterThan(5_000_000_000L);
+    }
+
+    @Test
+    void raisesCeilingBeforeCounterReachesIt() {
+        metadata.update((snapshot, changes) -> changes.put(SentinelEpoch.KEY, new SentinelEpoch(1, 1, 5, false)));
+
+        for (int index = 0; index < 10; index++) {
+            assertThat(writeBump(updater).epoch()).isEqualTo(1);
+        }
+    }
+
+    private SentinelDocument writeBump(SentinelUpdater node) {
+        await().pollInSameThread().pollInterval(Duration.ofMillis(1)).until(() -> node.writeBump(List.of()));
+        return database.getLastEvent();
+    }
+
+    private SentinelUpdater createUpdater(FakeSentinelStore store) {
+        return new SentinelUpdater(store, metadata, (code, streamId, message) -> recordedEvents.add(code));
+    }
+
+    private SentinelEpoch getEpoch() {
+        return SentinelUpdater.getEpoch(metadata.readLatest().join());
+    }
+
+    private static Bytes createSentinel(long epoch, long counter) {
+        return new SentinelDocument(epoch, counter, 0, List.of(), List.of()).toBytes();
+    }
+}

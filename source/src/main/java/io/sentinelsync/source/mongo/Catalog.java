@@ -1,0 +1,143 @@
+package io.sentinelsync.source.mongo;
+
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonBinary;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+
+/** Reads the collections of the replicated database and checks that they can be replicated. */
+final class Catalog {
+    private static final String POST_IMAGES_OPTION = "changeStreamPreAndPostImages";
+
+    private final PinnedSession session;
+    private final Dialect dialect;
+
+    /** One result of listCollections. */
+    record Entry(String name, String type, String identity, boolean hasPostImages, boolean hasCollation) {
+        static Entry parse(BsonDocument description) {
+            var empty = new BsonDocument();
+            BsonDocument options = description.getDocument("options", empty);
+            BsonValue uuid = description.getDocument("info", empty).get("uuid");
+            BsonValue locale = options.getDocument("collation", empty).get("locale");
+            return new Entry(
+                    description.getString("name").getValue(),
+                    description.getString("type", new BsonString("collection")).getValue(),
+                    uuid instanceof BsonBinary binary ? HexFormat.of().formatHex(binary.getData()) : "",
+                    BsonBoolean.TRUE.equals(
+                            options.getDocument(POST_IMAGES_OPTION, empty).get("enabled")),
+                    locale != null && !locale.equals(new BsonString("simple")));
+        }
+
+        boolean hasChangeEvents() {
+            return type.equals("collection");
+        }
+    }
+
+    Catalog(PinnedSession session, Dialect dialect) {
+        this.session = session;
+        this.dialect = dialect;
+    }
+
+    Dialect getDialect() {
+        return dialect;
+    }
+
+    /** Returns the selected collections by name. A prefix selects no views or time series. */
+    List<Entry> listEntries(CollectionFilter filter) {
+        return readEntries(new BsonDocument()).stream()
+                .filter(entry -> filter.matchesCollection(entry.name()))
+                .filter(entry -> entry.hasChangeEvents() || filter.names().contains(entry.name()))
+                .sorted(Comparator.comparing(Entry::name))
+                .toList();
+    }
+
+    /** Returns the selected collections, or fails with the first that cannot be replicated. */
+    List<CollectionInfo> listReplicatedCollections(CollectionFilter filter) {
+        List<Entry> entries = listEntries(filter);
+        entries.forEach(this::checkEntry);
+        return entries.stream()
+                .map(entry -> new CollectionInfo(entry.name(), entry.identity()))
+                .toList();
+    }
+
+    Optional<Entry> findEntry(String collection) {
+        return readEntries(new BsonDocument("name", new BsonString(collection))).stream()
+                .filter(entry -> entry.name().equals(collection))
+                .findFirst();
+    }
+
+    void checkEntry(Entry entry) {
+        String namespace = session.getDatabase() + "." + entry.name();
+        if (!entry.hasChangeEvents()) {
+            throw new SourceException(
+                    SourceError.COLLECTION_UNSUPPORTED,
+                    "%s has type=%s, for which the source emits no change events.".formatted(namespace, entry.type()),
+                    "select from a regular collection in the sync rules.");
+        }
+        if (dialect == Dialect.MONGODB && !entry.hasPostImages()) {
+            throw new SourceException(
+                    SourceError.POST_IMAGES_DISABLED,
+                    "The collection %s stores no post-images, so its updates cannot be replicated in order."
+                            .formatted(namespace),
+                    "in the database %s, run db.runCommand(%s). Replication then continues by itself."
+                            .formatted(
+                                    session.getDatabase(),
+                                    createPostImagesCommand("collMod", entry.name())
+                                            .toJson()));
+        }
+    }
+
+    /** Ensures that every future event of the sentinel and of the existing selected collections has a post-image. */
+    void prepareChangeStream(CollectionFilter filter) {
+        listEntries(filter).forEach(this::checkEntry);
+        prepareSentinelCollection();
+    }
+
+    /** On MongoDB, creates the sentinel's collection with post-images or enables them. */
+    void prepareSentinelCollection() {
+        if (dialect != Dialect.MONGODB) {
+            return;
+        }
+        Optional<Entry> entry = findEntry(SentinelStore.COLLECTION);
+        if (entry.isPresent() && entry.get().hasPostImages()) {
+            return;
+        }
+        try {
+            session.runCommand(
+                    createPostImagesCommand(entry.isPresent() ? "collMod" : "create", SentinelStore.COLLECTION));
+        } catch (SourceException e) {
+            if (entry.isPresent() && ServiceException.hasCode(e, SourceError.SOURCE_ACCESS_DENIED)) {
+                // The role readWrite lacks collMod, so give the operator the command.
+                checkEntry(entry.get());
+            }
+            if (!DriverErrors.hasServerCode(e, DriverErrors.NAMESPACE_EXISTS)) {
+                throw e;
+            }
+        }
+    }
+
+    private List<Entry> readEntries(BsonDocument query) {
+        var command = new BsonDocument("listCollections", new BsonInt32(1)).append("filter", query);
+        return ServerCursor.readAll(session, session.getDatabase(), command).stream()
+                .map(description -> Entry.parse(RawBson.wrapDocument(description)))
+                .toList();
+    }
+
+    private static BsonDocument createPostImagesCommand(String commandName, String collection) {
+        return new BsonDocument(commandName, new BsonString(collection))
+                .append(POST_IMAGES_OPTION, new BsonDocument("enabled", BsonBoolean.TRUE));
+    }
+}

@@ -1,0 +1,111 @@
+package io.sentinelsync.source.mongo;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.BsonScanner;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ChangeEvent.Discontinuity;
+import io.sentinelsync.source.ChangeEvent.DocumentChange;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SentinelStore;
+import java.util.HashMap;
+import java.util.Map;
+import org.bson.BsonDocument;
+import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
+
+/** Turns raw change events into {@link ChangeEvent}s without copying or decoding their documents. Not thread-safe. */
+final class ChangeEventParser {
+    private static final int MAX_CACHED_NAMES = 10_000;
+
+    private final CollectionFilter filter;
+    private final Map<Bytes, CollectionName> collectionNames = new HashMap<>();
+
+    private record CollectionName(String text, boolean isSelected) {}
+
+    private enum Effect {
+        WRITE,
+        DELETE,
+        OTHER
+    }
+
+    ChangeEventParser(CollectionFilter filter) {
+        this.filter = filter;
+    }
+
+    /** Returns null for a write to a document that is not replicated. */
+    @Nullable
+    ChangeEvent parseEvent(Bytes event) {
+        Bytes token = null;
+        Effect effect = Effect.OTHER;
+        BsonScanner namespace = null;
+        BsonScanner documentKey = null;
+        Bytes postImage = null;
+        var field = new BsonScanner(event);
+        while (field.nextElement()) {
+            if (field.hasName("_id")) {
+                token = field.getValue();
+            } else if (field.hasName("operationType")) {
+                effect = parseEffect(field);
+            } else if (field.hasName("ns")) {
+                namespace = field.scanChildren();
+            } else if (field.hasName("documentKey")) {
+                documentKey = field.scanChildren();
+            } else if (field.hasName("fullDocument") && field.getType() == BsonType.DOCUMENT) {
+                postImage = field.getValue();
+            }
+        }
+        if (effect == Effect.OTHER || token == null || namespace == null || documentKey == null) {
+            return createDiscontinuity(event, "The source reported an event that is not a document write");
+        }
+        CollectionName collection =
+                getCollectionName(namespace.seekElement("coll").getString());
+        BsonScanner id = documentKey.seekElement("_id");
+        if (!collection.isSelected()
+                && !(collection.text().equals(SentinelStore.COLLECTION) && id.hasString(SentinelStore.DOCUMENT_ID))) {
+            return null;
+        }
+        if (effect == Effect.WRITE && postImage == null) {
+            return createDiscontinuity(event, "The post-image of an event was not stored or has expired");
+        }
+        Bytes document = effect == Effect.WRITE ? postImage : null;
+        return collection.isSelected()
+                ? new DocumentChange(collection.text(), DocumentKey.fromElement(id), document)
+                : new SentinelChange(new ResumeToken(Bytes.wrap(token.toArray())), document);
+    }
+
+    private static Effect parseEffect(BsonScanner operationType) {
+        if (operationType.hasString("update")
+                || operationType.hasString("insert")
+                || operationType.hasString("replace")) {
+            return Effect.WRITE;
+        }
+        return operationType.hasString("delete") ? Effect.DELETE : Effect.OTHER;
+    }
+
+    private CollectionName getCollectionName(Bytes utf8) {
+        CollectionName name = collectionNames.get(utf8);
+        if (name == null) {
+            if (collectionNames.size() == MAX_CACHED_NAMES) {
+                collectionNames.clear();
+            }
+            String text = utf8.toUtf8();
+            name = new CollectionName(text, filter.matchesCollection(text));
+            collectionNames.put(Bytes.wrap(utf8.toArray()), name);
+        }
+        return name;
+    }
+
+    private static Discontinuity createDiscontinuity(Bytes event, String problem) {
+        var summary = new BsonDocument();
+        RawBson.wrapDocument(event).forEach((name, value) -> {
+            if (name.equals("operationType") || name.equals("ns")) {
+                summary.append(name, value);
+            }
+        });
+        return new Discontinuity("%s: %s.".formatted(problem, summary.toJson()));
+    }
+}

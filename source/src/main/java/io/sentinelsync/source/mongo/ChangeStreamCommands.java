@@ -1,0 +1,71 @@
+package io.sentinelsync.source.mongo;
+
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SentinelStore;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonRegularExpression;
+import org.bson.BsonString;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the aggregate command that opens a change stream. */
+final class ChangeStreamCommands {
+    private static final Pattern REGEX_METACHARACTER = Pattern.compile("[\\\\^$.|?*+()\\[\\]{}]");
+
+    /** Leaves out updateDescription, which can double an event's size and take it above the 16 MiB limit. */
+    private static final BsonDocument PROJECTION =
+            RawBsonDocument.parse("{$project: {operationType: 1, ns: 1, documentKey: 1, fullDocument: 1}}");
+
+    private ChangeStreamCommands() {}
+
+    static BsonDocument createAggregate(
+            Dialect dialect,
+            String database,
+            StreamId streamId,
+            CollectionFilter filter,
+            @Nullable ResumeToken resumeAfter) {
+        BsonDocument options = switch (dialect) {
+            case DOCUMENTDB -> BsonDocument.parse("{allChangesForCluster: true, fullDocument: 'updateLookup'}");
+            // Unlike 'required', this delivers the events before a missing post-image and names its collection.
+            case MONGODB -> BsonDocument.parse("{fullDocument: 'whenAvailable'}");
+        };
+        if (resumeAfter != null) {
+            options.append("resumeAfter", RawBson.wrapDocument(resumeAfter.bytes()));
+        }
+        var pipeline = new BsonArray(List.of(
+                new BsonDocument("$changeStream", options),
+                new BsonDocument("$match", createEventQuery(dialect, new BsonString(database), filter)),
+                PROJECTION));
+        return new BsonDocument("aggregate", new BsonInt32(1))
+                .append("pipeline", pipeline)
+                .append("cursor", new BsonDocument("batchSize", new BsonInt32(0)))
+                .append("comment", new BsonString(streamId.toString()));
+    }
+
+    private static BsonDocument createEventQuery(Dialect dialect, BsonString database, CollectionFilter filter) {
+        var alternatives = new BsonArray(List.of(new BsonString(SentinelStore.COLLECTION)));
+        filter.names().forEach(name -> alternatives.add(new BsonString(name)));
+        for (String prefix : filter.prefixes()) {
+            alternatives.add(new BsonRegularExpression(
+                    "^" + REGEX_METACHARACTER.matcher(prefix).replaceAll("\\\\$0")));
+        }
+        var isSelected = new BsonDocument("$in", alternatives);
+        return switch (dialect) {
+            case DOCUMENTDB -> new BsonDocument("ns.db", database).append("ns.coll", isSelected);
+            case MONGODB ->
+                new BsonDocument(
+                        "$or",
+                        new BsonArray(List.of(
+                                new BsonDocument("ns.coll", isSelected),
+                                new BsonDocument("to.coll", isSelected),
+                                BsonDocument.parse("{operationType: {$in: ['dropDatabase', 'invalidate']}}"))));
+        };
+    }
+}

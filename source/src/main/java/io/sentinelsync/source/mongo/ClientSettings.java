@@ -1,0 +1,119 @@
+package io.sentinelsync.source.mongo;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoException;
+import com.mongodb.MongoNamespace;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.SourceSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Derives the driver's settings from {@link SourceSettings}. */
+final class ClientSettings {
+    private static final String APPLICATION_NAME = "sentinel-sync";
+    private static final long MIN_HEARTBEAT_MILLIS = 50;
+
+    /** The Java driver ignores this standard option. */
+    private static final Pattern CA_FILE_OPTION = compileOption("tlsCAFile");
+
+    /** This option would replace the socket timeouts and add a second maxTimeMS to getMore. */
+    private static final Pattern TIMEOUT_OPTION = compileOption("timeoutMS");
+
+    private ClientSettings() {}
+
+    static MongoClientSettings createSettings(SourceSettings settings) {
+        checkDatabaseName(settings.database());
+        long timeoutMillis = settings.operationTimeout().toMillis();
+        Matcher caFile = CA_FILE_OPTION.matcher(settings.uri());
+        String driverUri = TIMEOUT_OPTION.matcher(caFile.replaceAll("")).replaceAll("");
+        MongoClientSettings.Builder builder = MongoClientSettings.builder()
+                .applyConnectionString(parseUri(driverUri))
+                .applicationName(APPLICATION_NAME)
+                .codecRegistry(ReplyCodec.createRegistry())
+                .retryReads(false)
+                .retryWrites(false)
+                .applyToSocketSettings(socket -> socket.connectTimeout(2 * timeoutMillis, MILLISECONDS))
+                .applyToServerSettings(server -> server.minHeartbeatFrequency(MIN_HEARTBEAT_MILLIS, MILLISECONDS))
+                .applyToClusterSettings(cluster -> cluster.serverSelectionTimeout(2 * timeoutMillis, MILLISECONDS));
+        if (caFile.reset().find()) {
+            SSLContext context = createTlsContext(Path.of(URLDecoder.decode(caFile.group(1), UTF_8)));
+            builder.applyToSslSettings(tls -> tls.enabled(true).context(context));
+        }
+        return builder.build();
+    }
+
+    /** Omits the driver's exception, whose message can quote any part of the URI. */
+    private static ConnectionString parseUri(String uri) {
+        try {
+            return new ConnectionString(uri);
+        } catch (IllegalArgumentException e) {
+            throw new SourceException(
+                    SourceError.SOURCE_SETTINGS_INVALID,
+                    "The source URI is not a valid MongoDB connection string.",
+                    "write mongodb://USER:PASSWORD@HOST:PORT/?OPTIONS or mongodb+srv://USER:PASSWORD@HOST/?OPTIONS,"
+                            + " and percent-encode the user and the password.");
+        } catch (MongoException e) {
+            throw new SourceException(
+                    SourceError.SOURCE_UNAVAILABLE,
+                    "The DNS lookup for the mongodb+srv source URI failed.",
+                    "check the URI's host name and this machine's resolver.");
+        }
+    }
+
+    private static void checkDatabaseName(String database) {
+        try {
+            MongoNamespace.checkDatabaseNameValidity(database);
+            checkArgument(!Set.of("admin", "config", "local").contains(database));
+        } catch (IllegalArgumentException e) {
+            throw new SourceException(
+                    SourceError.SOURCE_SETTINGS_INVALID,
+                    "The source database=\"%s\" is not a valid name of a user database.".formatted(database),
+                    "name the database that holds the application's collections.",
+                    e);
+        }
+    }
+
+    private static SSLContext createTlsContext(Path caFile) {
+        try (InputStream input = Files.newInputStream(caFile)) {
+            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+            trustStore.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+            }
+            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trustManagers.init(trustStore);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trustManagers.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new SourceException(
+                    SourceError.SOURCE_SETTINGS_INVALID,
+                    "Cannot read tlsCAFile=%s of the source URI: %s.".formatted(caFile, e),
+                    "name a readable file of PEM certificates.",
+                    e);
+        }
+    }
+
+    private static Pattern compileOption(String name) {
+        return Pattern.compile("(?<=[?&])" + name + "=([^&]*)&?", Pattern.CASE_INSENSITIVE);
+    }
+}

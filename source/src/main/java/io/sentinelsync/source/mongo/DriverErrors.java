@@ -1,0 +1,108 @@
+package io.sentinelsync.source.mongo;
+
+import com.google.common.base.Ascii;
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import com.mongodb.MongoIncompatibleDriverException;
+import com.mongodb.MongoSecurityException;
+import com.mongodb.MongoSocketException;
+import com.mongodb.MongoSocketReadTimeoutException;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the driver's exceptions by server error code, because Azure DocumentDB sends no error labels. */
+final class DriverErrors {
+    static final int TYPE_MISMATCH = 14;
+    static final int NAMESPACE_EXISTS = 48;
+    static final int DUPLICATE_KEY = 11000;
+    private static final int INVALID_OPTIONS = 72;
+    private static final int OBJECT_TOO_LARGE = 10334;
+
+    /** Unauthorized, AuthenticationFailed and AtlasError. */
+    private static final Set<Integer> ACCESS_CODES = Set.of(13, 18, 8000);
+
+    /** CappedPositionLost and ChangeStreamHistoryLost. */
+    private static final Set<Integer> HISTORY_LOST_CODES = Set.of(136, 286);
+
+    /** InvalidResumeToken and ChangeStreamFatalError. */
+    private static final Set<Integer> TOKEN_REJECTED_CODES = Set.of(260, 280);
+
+    /** General parse errors, which refer to the token only when the command carried one. */
+    private static final Set<Integer> TOKEN_MALFORMED_CODES =
+            Set.of(2, 9, TYPE_MISMATCH, 15, 40647, 40648, 40649, 50811);
+
+    private static final int MAX_DETAIL_LENGTH = 600;
+
+    private DriverErrors() {}
+
+    static SourceException translateError(String commandName, String database, MongoException error) {
+        String problem = "The source command %s failed: %s.".formatted(commandName, describeError(error));
+        if (isAccessError(error)) {
+            String remedy = ("check the user, password and authSource of the source URI, and grant the user the role"
+                            + " readWrite on the database %s (on Azure DocumentDB, also read access to all databases).")
+                    .formatted(database);
+            return new SourceException(SourceError.SOURCE_ACCESS_DENIED, problem, remedy, error);
+        }
+        if (error instanceof MongoIncompatibleDriverException) {
+            return new SourceException(SourceError.SOURCE_UNSUPPORTED, problem, Dialect.UPGRADE_REMEDY, error);
+        }
+        boolean isTimeout = error instanceof MongoSocketReadTimeoutException;
+        return new SourceException(
+                isTimeout ? SourceError.SOURCE_TIMEOUT : SourceError.SOURCE_UNAVAILABLE, problem, "", error);
+    }
+
+    /** Returns {@code error} as a lost position if that is what it means for a change stream command. */
+    static SourceException translateChangeStreamError(SourceException error, boolean commandHadToken) {
+        if (!(error.getCause() instanceof MongoCommandException cause)) {
+            return error;
+        }
+        int code = cause.getErrorCode();
+        // Azure DocumentDB uses InvalidOptions for an expired token and for unrelated errors.
+        if (HISTORY_LOST_CODES.contains(code)
+                || (code == INVALID_OPTIONS && cause.getErrorMessage().startsWith("Expired resume token"))) {
+            return new SourceException(
+                    SourceError.RESUME_TOKEN_EXPIRED,
+                    "The source no longer holds the stream's position: %s.".formatted(describeError(cause)),
+                    "set the source's change log retention above the longest expected stream outage.",
+                    cause);
+        }
+        if (TOKEN_REJECTED_CODES.contains(code) || (commandHadToken && TOKEN_MALFORMED_CODES.contains(code))) {
+            String problem = "The source rejected the resume token: %s.".formatted(describeError(cause));
+            return new SourceException(SourceError.RESUME_TOKEN_REJECTED, problem, "", cause);
+        }
+        if (code == OBJECT_TOO_LARGE || cause.hasErrorLabel("NonResumableChangeStreamError")) {
+            String problem = "The source cannot deliver the next event: %s.".formatted(describeError(cause));
+            return new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, problem, "", cause);
+        }
+        return error;
+    }
+
+    static boolean hasServerCode(SourceException error, int code) {
+        return error.getCause() instanceof MongoCommandException cause && cause.getErrorCode() == code;
+    }
+
+    static SourceException createClosedError(@Nullable Throwable cause) {
+        return new SourceException(
+                SourceError.SOURCE_UNAVAILABLE, "The connection to the source is closed.", "", cause);
+    }
+
+    private static boolean isAccessError(MongoException error) {
+        // The driver also reports a connection that broke during authentication as a security error.
+        return error instanceof MongoSecurityException
+                ? !(error.getCause() instanceof MongoSocketException)
+                : ACCESS_CODES.contains(error.getCode());
+    }
+
+    private static String describeError(MongoException error) {
+        String detail = error instanceof MongoCommandException rejection
+                ? "code=%d from server=%s: %s"
+                        .formatted(rejection.getErrorCode(), rejection.getServerAddress(), rejection.getErrorMessage())
+                : String.valueOf(error.getMessage());
+        if (error instanceof MongoSocketException socketError) {
+            detail += " (server=%s)".formatted(socketError.getServerAddress());
+        }
+        return Ascii.truncate(detail, MAX_DETAIL_LENGTH, "...");
+    }
+}

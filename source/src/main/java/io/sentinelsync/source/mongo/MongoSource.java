@@ -1,0 +1,162 @@
+package io.sentinelsync.source.mongo;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.mongodb.ServerAddress;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.CollectionListing;
+import io.sentinelsync.source.Finding;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Source} on Azure DocumentDB or a MongoDB replica set. */
+public final class MongoSource implements Source {
+    private final SourceClients clients;
+    private final SentinelCollection sentinel;
+    private final Map<StreamId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
+    private final TimeoutLevel scanTimeout;
+    private final TimeoutLevel catalogTimeout;
+    private final ExecutorService cursorCleaner = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("source-cursor-cleaner-%d")
+            .setDaemon(true)
+            .build());
+
+    /** What a stream's next cursor learns from its previous ones. */
+    private record CursorHistory(TimeoutLevel timeout, AtomicReference<@Nullable ServerAddress> lastServer) {}
+
+    private MongoSource(SourceSettings settings) {
+        clients = new SourceClients(settings);
+        sentinel = new SentinelCollection(clients);
+        scanTimeout = new TimeoutLevel(settings.operationTimeout(), 1);
+        catalogTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
+    }
+
+    /** Validates {@code settings} and connects in the background, so it succeeds while the source is down. */
+    public static MongoSource connect(SourceSettings settings) {
+        return new MongoSource(settings);
+    }
+
+    @Override
+    public ChangeCursor openCursor(StreamId streamId, CollectionFilter filter, @Nullable ResumeToken resumeAfter) {
+        CursorHistory history = cursorHistories.computeIfAbsent(
+                streamId,
+                id -> new CursorHistory(new TimeoutLevel(clients.getBaseTimeout(), 0), new AtomicReference<>()));
+        // A server that is cut off from its primary delivers nothing and reports no error, so a reopen tries another.
+        ServerAddress lastServer = history.lastServer().get();
+        PinnedSession session = clients.openReadSession(history.timeout(), server -> !server.equals(lastServer));
+        try {
+            Dialect dialect = clients.detectDialect(session);
+            history.lastServer().set(session.getServer());
+            var catalog = new Catalog(session, dialect);
+            catalog.prepareChangeStream(filter);
+            var cursor = new MongoChangeCursor(session, catalog, filter, history.timeout(), this::scheduleCleanup);
+            cursor.openStream(streamId, resumeAfter);
+            return cursor;
+        } catch (RuntimeException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public CollectionListing listCollections(CollectionFilter filter) {
+        return runRead(catalogTimeout, session -> {
+            Bytes sentinelDocument = SentinelCollection.readSentinel(session);
+            return new CollectionListing(
+                    sentinelDocument, createCatalog(session).listReplicatedCollections(filter));
+        });
+    }
+
+    @Override
+    public long estimateDocumentCount(String collection) {
+        return runScan(collection, CollectionScanner::estimateDocumentCount);
+    }
+
+    @Override
+    public List<KeyRange> splitKeyRanges(String collection, int maxRangeCount) {
+        return runScan(collection, scanner -> scanner.splitKeyRanges(maxRangeCount));
+    }
+
+    @Override
+    public Chunk readChunk(
+            StreamId streamId, String collection, KeyRange range, BsonDocument filter, int maxDocumentCount) {
+        checkArgument(maxDocumentCount > 0, "maxDocumentCount=%s is not positive", maxDocumentCount);
+        return runScan(collection, scanner -> scanner.readChunk(streamId, range, filter, maxDocumentCount));
+    }
+
+    @Override
+    public List<Finding> checkSource(CollectionFilter filter) {
+        return runRead(scanTimeout, session -> new SourceChecker(this, session).checkSource(filter));
+    }
+
+    @Override
+    public @Nullable Bytes readSentinel() {
+        return runRead(catalogTimeout, session -> Optional.ofNullable(SentinelCollection.readSentinel(session)))
+                .orElse(null);
+    }
+
+    @Override
+    public OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
+        return sentinel.bumpSentinel(epoch, minCounter, ceiling, fields);
+    }
+
+    @Override
+    public boolean replaceSentinel(@Nullable Bytes expected, BsonDocument replacement) {
+        return sentinel.replaceSentinel(expected, replacement);
+    }
+
+    @Override
+    public boolean isReachable() {
+        return clients.hasWritableServer();
+    }
+
+    @Override
+    public void close() {
+        cursorCleaner.shutdown();
+        clients.close();
+    }
+
+    private <T> T runScan(String collection, Function<CollectionScanner, T> scan) {
+        return runRead(
+                scanTimeout, session -> scan.apply(new CollectionScanner(session, createCatalog(session), collection)));
+    }
+
+    private <T> T runRead(TimeoutLevel timeout, Function<PinnedSession, T> read) {
+        try (PinnedSession session = clients.openReadSession(timeout, server -> true)) {
+            T result = read.apply(session);
+            timeout.recordProgress(System.nanoTime());
+            return result;
+        }
+    }
+
+    private Catalog createCatalog(PinnedSession session) {
+        return new Catalog(session, clients.getDialect(session));
+    }
+
+    private void scheduleCleanup(Runnable cleanup) {
+        try {
+            cursorCleaner.execute(cleanup);
+        } catch (RejectedExecutionException e) {
+            // The clients are closed, and the server expires the cursor by itself.
+        }
+    }
+}

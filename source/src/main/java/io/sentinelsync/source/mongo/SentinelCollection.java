@@ -1,0 +1,141 @@
+package io.sentinelsync.source.mongo;
+
+import com.mongodb.ServerAddress;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.bson.BsonNumber;
+import org.bson.BsonString;
+import org.bson.BsonType;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** The commands behind {@link SentinelStore}. Thread-safe. */
+final class SentinelCollection {
+    static final BsonDocument MAJORITY_READ = RawBsonDocument.parse("{level: 'majority'}");
+    private static final BsonDocument MAJORITY_WRITE = RawBsonDocument.parse("{w: 'majority'}");
+    private static final BsonString NAME = new BsonString(SentinelStore.COLLECTION);
+
+    private final SourceClients clients;
+
+    /** Writes stay on one server until it fails, so that the failure of any other does not delay them. */
+    private volatile @Nullable ServerAddress lastServer;
+
+    SentinelCollection(SourceClients clients) {
+        this.clients = clients;
+    }
+
+    static @Nullable Bytes readSentinel(PinnedSession session) {
+        BsonDocument find = new BsonDocument("find", NAME)
+                .append("filter", createIdQuery())
+                .append("limit", new BsonInt32(1))
+                .append("singleBatch", BsonBoolean.TRUE)
+                .append("readConcern", MAJORITY_READ);
+        List<Bytes> documents = ServerCursor.readAll(session, session.getDatabase(), find);
+        return documents.isEmpty() ? null : documents.get(0);
+    }
+
+    OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
+        BsonDocument query = createIdQuery()
+                .append(SentinelStore.EPOCH_FIELD, new BsonInt64(epoch))
+                .append(
+                        SentinelStore.COUNTER_FIELD,
+                        new BsonDocument("$gte", new BsonInt64(minCounter)).append("$lt", new BsonInt64(ceiling)));
+        BsonDocument update = new BsonDocument("$inc", new BsonDocument(SentinelStore.COUNTER_FIELD, new BsonInt64(1)))
+                .append("$set", fields);
+        try (PinnedSession session = openSession()) {
+            BsonDocument written = modifySentinel(session, query, update);
+            // A query also matches an array that contains the epoch, and $inc keeps a fraction.
+            if (written.get(SentinelStore.EPOCH_FIELD) instanceof BsonNumber
+                    && written.get(SentinelStore.COUNTER_FIELD) instanceof BsonNumber counter
+                    && DocumentKey.fromBsonValue(counter).toBsonValue() instanceof BsonInt64 integer) {
+                return OptionalLong.of(integer.getValue());
+            }
+            return OptionalLong.empty();
+        } catch (SourceException e) {
+            if (DriverErrors.hasServerCode(e, DriverErrors.TYPE_MISMATCH)) {
+                return OptionalLong.empty();
+            }
+            throw e;
+        }
+    }
+
+    boolean replaceSentinel(@Nullable Bytes expected, BsonDocument replacement) {
+        try (PinnedSession session = openSession()) {
+            new Catalog(session, clients.detectDialect(session)).prepareSentinelCollection();
+            if (expected == null) {
+                return insertSentinel(session, replacement);
+            }
+            BsonValue epoch = RawBson.wrapDocument(expected).get(SentinelStore.EPOCH_FIELD);
+            BsonDocument condition = createEqualityCondition(epoch);
+            return !modifySentinel(session, createIdQuery().append(SentinelStore.EPOCH_FIELD, condition), replacement)
+                    .isEmpty();
+        }
+    }
+
+    private boolean insertSentinel(PinnedSession session, BsonDocument document) {
+        BsonDocument reply = runWrite(
+                session, new BsonDocument("insert", NAME).append("documents", new BsonArray(List.of(document))));
+        BsonArray errors = reply.getArray("writeErrors", new BsonArray());
+        if (!errors.isEmpty()
+                && errors.get(0).asDocument().getNumber("code").intValue() != DriverErrors.DUPLICATE_KEY) {
+            throw createWriteError(errors.get(0).asDocument());
+        }
+        return errors.isEmpty();
+    }
+
+    /** Returns the epoch and counter after the update, or an empty document if nothing matched. */
+    private BsonDocument modifySentinel(PinnedSession session, BsonDocument query, BsonDocument update) {
+        BsonDocument projection = new BsonDocument(SentinelStore.EPOCH_FIELD, new BsonInt32(1))
+                .append(SentinelStore.COUNTER_FIELD, new BsonInt32(1));
+        BsonDocument command = new BsonDocument("findAndModify", NAME)
+                .append("query", query)
+                .append("update", update)
+                .append("new", BsonBoolean.TRUE)
+                .append("fields", projection);
+        return runWrite(session, command).get("value") instanceof BsonDocument written ? written : new BsonDocument();
+    }
+
+    private BsonDocument runWrite(PinnedSession session, BsonDocument command) {
+        BsonDocument reply = session.runCommand(command.append("writeConcern", MAJORITY_WRITE));
+        if (reply.get("writeConcernError") instanceof BsonDocument error) {
+            throw createWriteError(error);
+        }
+        lastServer = session.getServer();
+        return reply;
+    }
+
+    private PinnedSession openSession() {
+        return clients.openWriteSession(server -> server.equals(lastServer));
+    }
+
+    private static BsonDocument createEqualityCondition(@Nullable BsonValue value) {
+        if (value == null) {
+            return new BsonDocument("$exists", BsonBoolean.FALSE);
+        }
+        // The server rejects a comparison with undefined.
+        return value.getBsonType() == BsonType.UNDEFINED
+                ? new BsonDocument("$type", new BsonString("undefined"))
+                : new BsonDocument("$eq", value);
+    }
+
+    private static BsonDocument createIdQuery() {
+        return new BsonDocument("_id", new BsonString(SentinelStore.DOCUMENT_ID));
+    }
+
+    private static SourceException createWriteError(BsonDocument error) {
+        return new SourceException(
+                SourceError.SOURCE_UNAVAILABLE, "A write to the sentinel failed: %s.".formatted(error.toJson()));
+    }
+}

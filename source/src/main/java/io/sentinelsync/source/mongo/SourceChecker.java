@@ -1,0 +1,107 @@
+package io.sentinelsync.source.mongo;
+
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.Finding;
+import io.sentinelsync.source.Finding.Severity;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceException;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+
+/** Checks the requirements on the source by running the commands that replication needs. */
+final class SourceChecker {
+    static final StreamId CHECK_STREAM = new StreamId(0);
+
+    private final Source source;
+    private final PinnedSession session;
+    private final List<Finding> findings = new ArrayList<>();
+
+    SourceChecker(Source source, PinnedSession session) {
+        this.source = source;
+        this.session = session;
+    }
+
+    List<Finding> checkSource(CollectionFilter filter) {
+        runCheck("topology", () -> {
+            Dialect dialect = Dialect.detectDialect(session);
+            checkTopology(dialect);
+            var catalog = new Catalog(session, dialect);
+            runCheck("permissions", () -> {
+                List<Catalog.Entry> entries = catalog.listEntries(filter);
+                checkCollections(catalog, entries, filter);
+                checkPermissions(entries);
+                findings.add(new RetentionChecker(source, session).checkRetention(dialect));
+            });
+        });
+        return List.copyOf(findings);
+    }
+
+    private void checkTopology(Dialect dialect) {
+        if (dialect == Dialect.MONGODB) {
+            addSuccess("topology", "The source is a MongoDB replica set.");
+        } else if (Dialect.countShards(session).isPresent()) {
+            addSuccess("topology", "The source is a DocumentDB cluster with one shard.");
+        } else {
+            findings.add(new Finding(
+                    "topology",
+                    Severity.WARNING,
+                    "The source is a DocumentDB cluster that does not report its shard count.",
+                    "confirm in the cluster's configuration that it has one shard."));
+        }
+    }
+
+    private void checkCollections(Catalog catalog, List<Catalog.Entry> entries, CollectionFilter filter) {
+        int findingCount = findings.size();
+        for (Catalog.Entry entry : entries) {
+            runCheck(entry.hasChangeEvents() ? "post-images" : "collections", () -> catalog.checkEntry(entry));
+        }
+        if (findings.size() == findingCount) {
+            addSuccess("post-images", "All %d selected collections have post-images.".formatted(entries.size()));
+        }
+        for (String name : filter.names()) {
+            if (entries.stream().noneMatch(entry -> entry.name().equals(name))) {
+                findings.add(new Finding(
+                        "collections",
+                        Severity.WARNING,
+                        "The collection %s.%s does not exist.".formatted(session.getDatabase(), name),
+                        "check its spelling in the sync rules, or create it (on MongoDB, with post-images)."));
+            }
+        }
+    }
+
+    private void checkPermissions(List<Catalog.Entry> entries) {
+        for (Catalog.Entry entry : entries) {
+            runCheck(
+                    "collections",
+                    () -> source.readChunk(CHECK_STREAM, entry.name(), KeyRange.ALL, new BsonDocument(), 1));
+        }
+        source.openCursor(CHECK_STREAM, CollectionFilter.of(List.of(), List.of()), null)
+                .close();
+        // The counter range is empty, so this bump is authorized but matches nothing.
+        source.bumpSentinel(0, 0, 0, new BsonDocument("nonce", new BsonInt64(0)));
+        addSuccess("permissions", "The user can list collections, open a change stream and write the sentinel.");
+    }
+
+    private void runCheck(String check, Runnable commands) {
+        try {
+            commands.run();
+        } catch (SourceException e) {
+            findings.add(
+                    e.getKind() == SourceException.Kind.MISCONFIGURED
+                            ? e.toFinding(check)
+                            : new Finding(
+                                    "connection",
+                                    Severity.ERROR,
+                                    e.getMessage(),
+                                    "check that the source is running, and the hosts and TLS options of the source URI."));
+        }
+    }
+
+    private void addSuccess(String check, String message) {
+        findings.add(new Finding(check, Severity.OK, message, ""));
+    }
+}

@@ -1,0 +1,96 @@
+package io.sentinelsync.source.mongo;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.mongodb.MongoClientSettings;
+import com.mongodb.ServerAddress;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import io.sentinelsync.source.SourceSettings;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The driver clients of one source. The driver fixes the read timeout per client, so each {@link TimeoutLevel} has its
+ * own, created on first use. Writes have another: a connection error makes its client forget the server, and a failed
+ * bump must not interrupt the cursors there.
+ */
+final class SourceClients implements AutoCloseable {
+    private static final Duration READ_CLIENT_HEARTBEAT = Duration.ofSeconds(2);
+
+    private final SourceSettings settings;
+    private final MongoClientSettings driverSettings;
+    private final ServerHealth health = new ServerHealth();
+    private final PinningServerSelector selector = new PinningServerSelector(health);
+    private final MongoClient writeClient;
+    private final Map<Duration, MongoClient> readClients = new HashMap<>();
+    private boolean closed;
+    private volatile @Nullable Dialect dialect;
+
+    SourceClients(SourceSettings settings) {
+        this.settings = settings;
+        driverSettings = ClientSettings.createSettings(settings);
+        writeClient = MongoClients.create(configureClient(settings.operationTimeout(), ServerHealth.HEARTBEAT_INTERVAL)
+                .applyToServerSettings(server -> server.addServerMonitorListener(health))
+                // A node that takes over as the sentinel writer already has an authenticated connection.
+                .applyToConnectionPoolSettings(pool -> pool.minSize(1))
+                .build());
+    }
+
+    /** Opens a session that reports its timeouts and slow replies to {@code timeout}. */
+    PinnedSession openReadSession(TimeoutLevel timeout, Predicate<ServerAddress> preference) {
+        return new PinnedSession(
+                getReadClient(timeout.getTimeout()), settings.database(), selector.createPin(preference), timeout);
+    }
+
+    PinnedSession openWriteSession(Predicate<ServerAddress> preference) {
+        return new PinnedSession(writeClient, settings.database(), selector.createPin(preference), null);
+    }
+
+    /** Identifies the source again, because it can be sharded or replaced while the service runs. */
+    Dialect detectDialect(PinnedSession session) {
+        Dialect detected = Dialect.detectDialect(session);
+        dialect = detected;
+        return detected;
+    }
+
+    Dialect getDialect(PinnedSession session) {
+        Dialect known = dialect;
+        return known != null ? known : detectDialect(session);
+    }
+
+    Duration getBaseTimeout() {
+        return settings.operationTimeout();
+    }
+
+    boolean hasWritableServer() {
+        return health.hasWritableServer();
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        readClients.values().forEach(MongoClient::close);
+        writeClient.close();
+    }
+
+    private synchronized MongoClient getReadClient(Duration readTimeout) {
+        if (closed) {
+            throw DriverErrors.createClosedError(null);
+        }
+        return readClients.computeIfAbsent(
+                readTimeout,
+                timeout -> MongoClients.create(
+                        configureClient(timeout, READ_CLIENT_HEARTBEAT).build()));
+    }
+
+    private MongoClientSettings.Builder configureClient(Duration readTimeout, Duration heartbeatInterval) {
+        return MongoClientSettings.builder(driverSettings)
+                .applyToSocketSettings(socket -> socket.readTimeout(readTimeout.toMillis(), MILLISECONDS))
+                .applyToServerSettings(server -> server.heartbeatFrequency(heartbeatInterval.toMillis(), MILLISECONDS))
+                .applyToClusterSettings(cluster -> cluster.serverSelector(selector));
+    }
+}

@@ -1,0 +1,64 @@
+package io.sentinelsync.source.mongo;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Chooses a read timeout. A short one detects a frozen socket quickly, but would retry forever a reply that the server
+ * needs longer to produce. So repeated timeouts raise the level, each level multiplying the timeout by four, and
+ * progress without slow replies resets it. Thread-safe.
+ */
+final class TimeoutLevel {
+    private static final int MAX_LEVEL = 4;
+    private static final long SLOW_REPLY_MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private final Duration baseTimeout;
+    private final int minLevel;
+    private int level;
+    private boolean hasTimedOut;
+    private long resetAtNanos;
+
+    TimeoutLevel(Duration baseTimeout, int minLevel) {
+        this.baseTimeout = baseTimeout;
+        this.minLevel = minLevel;
+        this.level = minLevel;
+    }
+
+    synchronized Duration getTimeout() {
+        return computeTimeout(level);
+    }
+
+    /** Returns how long the server may hold an empty getMore: well within the shortest timeout. */
+    Duration getAwaitTime() {
+        return Collections.min(List.of(baseTimeout.dividedBy(4), Duration.ofMillis(250)));
+    }
+
+    /** Records a timeout on a server that still answers heartbeats. The first is taken for a frozen socket. */
+    synchronized void recordTimeout(long nowNanos) {
+        if (hasTimedOut) {
+            level = Math.min(level + 1, MAX_LEVEL);
+        }
+        hasTimedOut = true;
+        // A reopened cursor first repeats the events before the slow one, which must not count as progress.
+        resetAtNanos = nowNanos + getTimeout().toNanos();
+    }
+
+    synchronized void recordReply(long startNanos, long nowNanos) {
+        if (level > minLevel && nowNanos - startNanos > computeTimeout(minLevel).toNanos()) {
+            resetAtNanos = nowNanos + SLOW_REPLY_MEMORY_NANOS;
+        }
+    }
+
+    /** Records work that a retry would not repeat: a sentinel event or a completed query. */
+    synchronized void recordProgress(long nowNanos) {
+        if (hasTimedOut && nowNanos - resetAtNanos >= 0) {
+            hasTimedOut = false;
+            level = minLevel;
+        }
+    }
+
+    private Duration computeTimeout(int timeoutLevel) {
+        return baseTimeout.multipliedBy(1L << (2 * timeoutLevel));
+    }
+}

@@ -1,0 +1,163 @@
+package io.sentinelsync.source;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoException;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoCollection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/** A MongoDB process on a free loopback port, for tests. The programs are found on PATH. */
+public final class MongoServer implements AutoCloseable {
+    private static final String REPLICA_SET = "rs0";
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
+
+    private final Path logFile;
+    private final List<String> command;
+    private final int port;
+    private final MongoClient client;
+    private final Thread shutdownHook = new Thread(this::killProcess);
+    private volatile Process process;
+
+    private MongoServer(Path directory, List<String> programAndOptions) throws IOException {
+        Files.createDirectories(directory);
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = socket.getLocalPort();
+        }
+        logFile = directory.resolve("server.log");
+        command = new ArrayList<>(programAndOptions);
+        command.addAll(List.of(
+                "--bind_ip=127.0.0.1", "--port=" + port, "--nounixsocket", "--setParameter=enableTestCommands=1"));
+        client = MongoClients.create(MongoClientSettings.builder()
+                .applyConnectionString(new ConnectionString("mongodb://" + getAddress() + "/?directConnection=true"))
+                .applyToServerSettings(server -> server.minHeartbeatFrequency(50, MILLISECONDS))
+                .applyToClusterSettings(cluster -> cluster.serverSelectionTimeout(5, SECONDS))
+                .build());
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        startProcess();
+    }
+
+    /** Starts a replica set of one member and returns when it accepts writes. */
+    public static MongoServer startReplicaSet(Path directory, String... extraOptions) throws IOException {
+        List<String> options = new ArrayList<>(List.of(
+                "mongod",
+                "--dbpath=" + directory,
+                "--replSet=" + REPLICA_SET,
+                "--oplogSize=1024",
+                "--wiredTigerCacheSizeGB=2"));
+        options.addAll(List.of(extraOptions));
+        var server = new MongoServer(directory, options);
+        server.runAdminCommand("{replSetInitiate: {_id: '%s', configsvr: %b, members: [{_id: 0, host: '%s'}]}}"
+                .formatted(REPLICA_SET, options.contains("--configsvr"), server.getAddress()));
+        server.waitUntilHelloHas("isWritablePrimary");
+        return server;
+    }
+
+    /** Starts the router of a sharded cluster; {@code configServer} was started with the option --configsvr. */
+    public static MongoServer startRouter(Path directory, MongoServer configServer) throws IOException {
+        return new MongoServer(
+                directory, List.of("mongos", "--configdb=" + REPLICA_SET + "/" + configServer.getAddress()));
+    }
+
+    /** Returns {@code host:port}. */
+    public String getAddress() {
+        return "127.0.0.1:" + port;
+    }
+
+    public String getUri() {
+        return "mongodb://" + getAddress() + (command.contains("mongod") ? "/?replicaSet=" + REPLICA_SET : "/");
+    }
+
+    /** Returns a client that is closed with this server. */
+    public MongoClient getClient() {
+        return client;
+    }
+
+    /** Creates a collection with post-images. */
+    public MongoCollection<BsonDocument> createCollection(String database, String name) {
+        runPostImagesCommand("create", database, name);
+        return getCollection(database, name);
+    }
+
+    public void enablePostImages(String database, String name) {
+        runPostImagesCommand("collMod", database, name);
+    }
+
+    public MongoCollection<BsonDocument> getCollection(String database, String name) {
+        return client.getDatabase(database).getCollection(name, BsonDocument.class);
+    }
+
+    public BsonDocument runAdminCommand(String json) {
+        return client.getDatabase("admin").runCommand(BsonDocument.parse(json), BsonDocument.class);
+    }
+
+    /** Kills the process, starts it on the same data and port, and returns when it accepts writes. */
+    public void restartProcess() throws IOException {
+        killProcess();
+        startProcess();
+        waitUntilHelloHas("isWritablePrimary");
+    }
+
+    public void killProcess() {
+        if (process != null) {
+            process.destroyForcibly().onExit().join();
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        killProcess();
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+
+    private void startProcess() throws IOException {
+        process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(logFile.toFile()))
+                .start();
+        waitUntilHelloHas("ok");
+    }
+
+    private void waitUntilHelloHas(String field) {
+        await().atMost(START_TIMEOUT)
+                .failFast(() -> assertThat(process.isAlive())
+                        .withFailMessage(() -> command + " exited:\n" + readLog())
+                        .isTrue())
+                .ignoreExceptionsInstanceOf(MongoException.class)
+                .until(() ->
+                        !BsonBoolean.FALSE.equals(runAdminCommand("{hello: 1}").get(field)));
+    }
+
+    private String readLog() {
+        try {
+            return Files.readString(logFile);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void runPostImagesCommand(String commandName, String database, String name) {
+        client.getDatabase(database)
+                .runCommand(new BsonDocument(commandName, new BsonString(name))
+                        .append("changeStreamPreAndPostImages", new BsonDocument("enabled", BsonBoolean.TRUE)));
+    }
+}

@@ -1,0 +1,218 @@
+package io.sentinelsync.source.mongo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.mongodb.MongoNamespace;
+import com.mongodb.client.MongoCollection;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ChangeEvent.Discontinuity;
+import io.sentinelsync.source.ChangeEvent.DocumentChange;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.SourceSettings;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.RawBsonDocument;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangeCursorIT extends MongoSourceFixture {
+    private static final BsonDocument FIRST_ID = RawBsonDocument.parse("{_id: 1}");
+    private static final BsonDocument INCREMENT = RawBsonDocument.parse("{$inc: {n: 1}}");
+
+    @Test
+    void deliversImagesAsOfEachWriteForCollectionsCreatedLater() {
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+            MongoCollection<BsonDocument> orders = server.createCollection(database, "orders");
+            orders.insertOne(FIRST_ID);
+            orders.updateOne(FIRST_ID, INCREMENT);
+            orders.updateOne(FIRST_ID, INCREMENT);
+            orders.replaceOne(FIRST_ID, BsonDocument.parse("{_id: 1.0}"));
+            orders.deleteOne(FIRST_ID);
+            server.getCollection(database, "logX2_a").insertOne(FIRST_ID);
+            server.getCollection(database + "_other", "orders").insertOne(FIRST_ID);
+            server.getCollection(database, SentinelStore.COLLECTION).insertOne(FIRST_ID);
+            server.createCollection(database, "log.2_a").insertOne(FIRST_ID);
+
+            assertThat(fetchEvents(cursor, 6))
+                    .containsExactly(
+                            createChange("orders", "{_id: 1}"),
+                            createChange("orders", "{_id: 1, n: 1}"),
+                            createChange("orders", "{_id: 1, n: 2}"),
+                            createChange("orders", "{_id: 1.0}"),
+                            createChange("orders", null),
+                            createChange("log.2_a", "{_id: 1}"));
+        }
+    }
+
+    @Test
+    void resumesAfterSentinelTokenOnceCrashedServerReturns() throws IOException {
+        ResumeToken token;
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+            token = writeFirstSentinel(cursor);
+            assertThat(bumpSentinel()).hasValue(2);
+            assertThat(bumpSentinel()).hasValue(3);
+            server.killProcess();
+            assertThatThrownBy(cursor::fetchBatch).hasFieldOrPropertyWithValue("kind", SourceException.Kind.TRANSIENT);
+        }
+        await().atMost(TIMEOUT).until(() -> !source.isReachable());
+        server.restartProcess();
+
+        await().atMost(TIMEOUT).until(source::isReachable);
+        assertThat(reopenUntilFetched(source, token, 2))
+                .map(event -> RawBson.wrapDocument(((SentinelChange) event).document())
+                        .getInt64("counter")
+                        .getValue())
+                .containsExactly(2L, 3L);
+    }
+
+    @Test
+    void deliversUpdateOfWhole15MegabyteDocument() {
+        MongoCollection<BsonDocument> orders = server.createCollection(database, "orders");
+        orders.insertOne(FIRST_ID);
+        var text = new BsonString("x".repeat(15 << 20));
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+            orders.updateOne(FIRST_ID, new BsonDocument("$set", new BsonDocument("text", text)));
+
+            var change = (DocumentChange) fetchEvents(cursor, 1).get(0);
+            assertThat(text.equals(RawBson.wrapDocument(change.document()).get("text")))
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drop", "renameFrom", "renameTo", "dropDatabase"})
+    void endsWithDiscontinuityWhenCollectionIsReplaced(String action) {
+        MongoCollection<BsonDocument> orders = server.createCollection(database, "orders");
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+            server.createCollection(database, "unrelated").drop();
+            orders.insertOne(FIRST_ID);
+            switch (action) {
+                case "drop" -> orders.drop();
+                case "renameFrom" -> orders.renameCollection(new MongoNamespace(database, "archive"));
+                case "renameTo" ->
+                    server.createCollection(database, "staging")
+                            .renameCollection(new MongoNamespace(database, "log.2_b"));
+                default -> server.getClient().getDatabase(database).drop();
+            }
+
+            assertThat(fetchEvents(cursor, 2)).hasExactlyElementsOfTypes(DocumentChange.class, Discontinuity.class);
+            assertFailsWith(SourceError.CHANGE_STREAM_INTERRUPTED, "operationType", cursor::fetchBatch);
+        }
+    }
+
+    @Test
+    void stopsAtUpdateWithoutPostImageUntilPostImagesAreEnabled() {
+        ResumeToken token;
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+            token = writeFirstSentinel(cursor);
+            server.getCollection(database, "orders").insertOne(FIRST_ID);
+            server.getCollection(database, "orders").updateOne(FIRST_ID, INCREMENT);
+            assertFailsWith(SourceError.POST_IMAGES_DISABLED, "collMod", () -> fetchEvents(cursor, 2));
+        }
+        assertFailsWith(SourceError.POST_IMAGES_DISABLED, "orders", () -> source.openCursor(STREAM, FILTER, token));
+        assertFailsWith(SourceError.POST_IMAGES_DISABLED, "orders", () -> source.listCollections(FILTER));
+
+        server.enablePostImages(database, "orders");
+
+        assertThat(reopenUntilFetched(source, token, 2))
+                .hasExactlyElementsOfTypes(DocumentChange.class, Discontinuity.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{_data: 'zz'}",
+                "{_data: '82'}",
+                "{_data: 'ABCDEF'}",
+                "{_data: ''}",
+                "{_data: 1}",
+                "{_token: 'a'}"
+            })
+    void reportsMalformedTokenAsLostPosition(String json) {
+        var token = new ResumeToken(RawBson.encodeDocument(BsonDocument.parse(json)));
+
+        assertFailsWith(SourceError.RESUME_TOKEN_REJECTED, "code=", () -> source.openCursor(STREAM, FILTER, token));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "136,RESUME_TOKEN_EXPIRED",
+        "286,RESUME_TOKEN_EXPIRED",
+        "280,RESUME_TOKEN_REJECTED",
+        "43,SOURCE_UNAVAILABLE",
+        "50,SOURCE_UNAVAILABLE",
+        "72,SOURCE_UNAVAILABLE",
+        "91,SOURCE_UNAVAILABLE",
+        "262,SOURCE_UNAVAILABLE",
+        "2,SOURCE_UNAVAILABLE",
+        "13,SOURCE_ACCESS_DENIED"
+    })
+    void classifiesUnlabeledErrorAndNeverContinuesAfterIt(int serverCode, SourceError expected) {
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+            injectFailure("getMore", 1, "errorLabels: [], errorCode: " + serverCode);
+
+            assertFailsWith(expected, "", cursor::fetchBatch);
+            assertFailsWith(expected, "", cursor::fetchBatch);
+        }
+    }
+
+    @Test
+    void extendsTimeoutUntilSlowReplyArrives() {
+        ResumeToken token;
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+            token = writeFirstSentinel(cursor);
+        }
+        assertThat(bumpSentinel()).hasValue(2);
+        injectFailure("getMore", 1000, "blockConnection: true, blockTimeMS: 1500");
+
+        try (var defaultSource =
+                MongoSource.connect(SourceSettings.createDefault(server.getUri() + "&timeoutMS=60000", database))) {
+            await().atMost(TIMEOUT).ignoreException(SourceException.class).untilAsserted(() -> {
+                try (ChangeCursor cursor = defaultSource.openCursor(new StreamId(System.nanoTime()), FILTER, token)) {
+                    assertFailsWith(SourceError.SOURCE_TIMEOUT, "getMore", cursor::fetchBatch);
+                }
+            });
+            assertThat(reopenUntilFetched(defaultSource, token, 1)).hasExactlyElementsOfTypes(SentinelChange.class);
+        }
+    }
+
+    private ResumeToken writeFirstSentinel(ChangeCursor cursor) {
+        assertThat(source.replaceSentinel(null, createSentinel(1, 1))).isTrue();
+        return ((SentinelChange) fetchEvents(cursor, 1).get(0)).token();
+    }
+
+    private static List<ChangeEvent> reopenUntilFetched(Source source, ResumeToken token, int eventCount) {
+        return await().atMost(TIMEOUT)
+                .ignoreException(SourceException.class)
+                .until(
+                        () -> {
+                            try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, token)) {
+                                return fetchEvents(cursor, eventCount);
+                            }
+                        },
+                        Objects::nonNull);
+    }
+
+    private static DocumentChange createChange(String collection, String json) {
+        Bytes document = json == null ? null : RawBson.encodeDocument(BsonDocument.parse(json));
+        return new DocumentChange(collection, DocumentKey.fromBsonValue(new BsonInt32(1)), document);
+    }
+}

@@ -1,0 +1,53 @@
+package io.sentinelsync.source.mongo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.SourceError;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SentinelCollectionIT extends MongoSourceFixture {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{epoch: 1, counter: 0}", "{epoch: 1, counter: 100}", "{epoch: 1, counter: 'text'}",
+                        "{epoch: 1, counter: 1.5}",
+                "{epoch: 1, counter: [5]}", "{epoch: [1, 9], counter: 5}", "{epoch: null, counter: 5}", "{counter: 5}",
+                "{epoch: /1/, counter: 5}", "{epoch: {$undefined: true}}", "{epoch: NaN}", "{epoch: {a: 1}}"
+            })
+    void reportsMismatchForDamagedSentinelAndReplacesIt(String json) {
+        server.getCollection(database, SentinelStore.COLLECTION)
+                .insertOne(BsonDocument.parse(json).append("_id", new BsonString("sentinel")));
+
+        assertThat(bumpSentinel()).isEmpty();
+        assertThat(source.replaceSentinel(source.readSentinel(), createSentinel(1, 50)))
+                .isTrue();
+        assertThat(bumpSentinel()).hasValue(51);
+    }
+
+    @Test
+    void neverOverwritesLaterEpochWithDelayedRepair() {
+        assertThat(bumpSentinel()).isEmpty();
+        assertThat(source.replaceSentinel(null, createSentinel(1, 1))).isTrue();
+        Bytes firstEpoch = source.readSentinel();
+        assertThat(source.replaceSentinel(firstEpoch, createSentinel(3, 300))).isTrue();
+
+        assertThat(source.replaceSentinel(firstEpoch, createSentinel(2, 200))).isFalse();
+        assertThat(source.replaceSentinel(null, createSentinel(2, 200))).isFalse();
+        assertThat(source.readSentinel()).isEqualTo(RawBson.encodeDocument(createSentinel(3, 300)));
+    }
+
+    @Test
+    void failsBumpThatNoMajorityAcknowledged() {
+        source.replaceSentinel(null, createSentinel(1, 1));
+        injectFailure("findAndModify", 1, "writeConcernError: {code: 64, errmsg: 'waiting for replication timed out'}");
+
+        assertFailsWith(SourceError.SOURCE_UNAVAILABLE, "replication", this::bumpSentinel);
+    }
+}

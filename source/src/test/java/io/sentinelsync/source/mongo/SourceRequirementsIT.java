@@ -1,0 +1,151 @@
+package io.sentinelsync.source.mongo;
+
+import static io.sentinelsync.source.mongo.MongoSourceFixture.FILTER;
+import static io.sentinelsync.source.mongo.MongoSourceFixture.STREAM;
+import static io.sentinelsync.source.mongo.MongoSourceFixture.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import io.sentinelsync.source.Finding;
+import io.sentinelsync.source.Finding.Severity;
+import io.sentinelsync.source.MongoServer;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SourceRequirementsIT {
+    private static final String DATABASE = "app";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void reportsMissingPostImagesUntilRemedyIsApplied() throws IOException {
+        try (var server = MongoServer.startReplicaSet(directory)) {
+            server.getCollection(DATABASE, "orders").insertOne(new BsonDocument());
+
+            assertThat(findErrors(server.getUri())).singleElement().satisfies(finding -> {
+                assertThat(finding.check()).isEqualTo("post-images");
+                String remedy = finding.remedy();
+                String command = remedy.substring(remedy.indexOf('{'), remedy.lastIndexOf('}') + 1);
+                server.getClient().getDatabase(DATABASE).runCommand(BsonDocument.parse(command));
+            });
+            assertThat(checkSource(server.getUri()))
+                    .allMatch(finding -> finding.severity() == Severity.OK)
+                    .map(Finding::check)
+                    .containsExactly("topology", "post-images", "permissions", "retention");
+            assertThat(server.getCollection(DATABASE, SentinelStore.COLLECTION).countDocuments())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void refusesShardedClusterBeforeWritingToIt() throws IOException {
+        try (var configServer = MongoServer.startReplicaSet(directory.resolve("config"), "--configsvr");
+                var router = MongoServer.startRouter(directory.resolve("router"), configServer);
+                MongoSource source = connectSource(router.getUri())) {
+            assertFailsWith(SourceError.SOURCE_SHARDED, "Remedy", () -> source.openCursor(STREAM, FILTER, null));
+            assertFailsWith(
+                    SourceError.SOURCE_SHARDED, "Remedy", () -> source.replaceSentinel(null, new BsonDocument()));
+            assertThat(findErrors(router.getUri())).map(Finding::check).containsExactly("topology");
+        }
+    }
+
+    @Test
+    void needsOnlyReadWriteRoleAndNeverReportsPassword() throws Exception {
+        Path keyFile = Files.writeString(directory.resolve("key"), "replicasetkey");
+        Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-------"));
+        createCertificate();
+        try (var server = MongoServer.startReplicaSet(
+                directory.resolve("data"),
+                "--keyFile=" + keyFile,
+                "--tlsMode=allowTLS",
+                "--tlsCertificateKeyFile=" + directory.resolve("server.pem"),
+                "--tlsCAFile=" + directory.resolve("ca.pem"),
+                "--tlsAllowConnectionsWithoutCertificates")) {
+            server.runAdminCommand("{createUser: 'root', pwd: 'root', roles: ['root']}");
+            try (MongoClient root = MongoClients.create("mongodb://root:root@" + server.getAddress())) {
+                for (String role : List.of("read", "readWrite")) {
+                    root.getDatabase("admin")
+                            .runCommand(BsonDocument.parse(
+                                    "{createUser: '%s', pwd: 'hunter2', roles: [{role: '%s', db: 'app'}]}"
+                                            .formatted(role, role)));
+                }
+            }
+            String suffix = "@" + server.getAddress() + "/?tls=true&tlsCAFile=" + directory.resolve("ca.pem");
+
+            assertThat(findErrors("mongodb://readWrite:hunter2" + suffix)).isEmpty();
+            for (String credentials : List.of("read:hunter2", "readWrite:hunter3")) {
+                assertThat(findErrors("mongodb://" + credentials + suffix))
+                        .singleElement()
+                        .asString()
+                        .contains("grant the user the role readWrite")
+                        .doesNotContain("hunter");
+            }
+        }
+    }
+
+    /** Writes a self-signed certificate for 127.0.0.1 to ca.pem, and with its key to server.pem. */
+    private void createCertificate() throws Exception {
+        Path storeFile = directory.resolve("server.p12");
+        String password = "password";
+        Process keytool = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-alias",
+                        "server",
+                        "-keyalg",
+                        "RSA",
+                        "-dname",
+                        "CN=test,O=test",
+                        "-ext",
+                        "san=ip:127.0.0.1",
+                        "-keystore",
+                        storeFile.toString(),
+                        "-storepass",
+                        password)
+                .start();
+        assertThat(keytool.waitFor()).isZero();
+        KeyStore store = KeyStore.getInstance(storeFile.toFile(), password.toCharArray());
+        String certificate =
+                encodePem("CERTIFICATE", store.getCertificate("server").getEncoded());
+        String key = encodePem(
+                "PRIVATE KEY", store.getKey("server", password.toCharArray()).getEncoded());
+        Files.writeString(directory.resolve("ca.pem"), certificate);
+        Files.writeString(directory.resolve("server.pem"), certificate + key);
+    }
+
+    private static String encodePem(String label, byte[] der) {
+        return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+                .formatted(label, Base64.getMimeEncoder().encodeToString(der), label);
+    }
+
+    private static List<Finding> findErrors(String uri) {
+        return checkSource(uri).stream()
+                .filter(finding -> finding.severity() == Severity.ERROR)
+                .toList();
+    }
+
+    private static List<Finding> checkSource(String uri) {
+        try (MongoSource source = connectSource(uri)) {
+            return source.checkSource(FILTER);
+        }
+    }
+
+    private static MongoSource connectSource(String uri) {
+        return MongoSource.connect(new SourceSettings(uri, DATABASE, Duration.ofSeconds(20)));
+    }
+}

@@ -1,0 +1,70 @@
+package io.sentinelsync.source.mongo;
+
+import static io.sentinelsync.source.mongo.MongoSourceFixture.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Throwables;
+import com.mongodb.MongoCommandException;
+import com.mongodb.ServerAddress;
+import io.sentinelsync.source.Finding;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.SourceSettings;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SourceValidationTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "mongodb://user:hunter2/x@127.0.0.1",
+                "mongodb://user:hunter2",
+                "user:hunter2@127.0.0.1",
+                "mongodb://u:hunter2%@127.0.0.1"
+            })
+    void refusesInvalidUriWithoutQuotingIt(String uri) {
+        SourceSettings settings = SourceSettings.createDefault(uri, "app");
+
+        assertThatThrownBy(() -> ClientSettings.createSettings(settings))
+                .hasFieldOrPropertyWithValue("code", "SOURCE_SETTINGS_INVALID")
+                .satisfies(error -> assertThat(Throwables.getStackTraceAsString(error) + settings)
+                        .doesNotContain("hunter2"));
+    }
+
+    @Test
+    void identifiesSourceFromHello() {
+        assertThat(parseHello("{msg: 'isdbgrid', internal: {kind: 'azuredocumentdb'}}"))
+                .isEqualTo(Dialect.DOCUMENTDB);
+        assertThat(parseHello("{setName: 'rs0', maxWireVersion: 17}")).isEqualTo(Dialect.MONGODB);
+        assertFailsWith(
+                SourceError.SOURCE_UNSUPPORTED, "6.0", () -> parseHello("{setName: 'rs0', maxWireVersion: 13}"));
+        assertFailsWith(SourceError.SOURCE_UNSUPPORTED, "--replSet", () -> parseHello("{maxWireVersion: 21}"));
+    }
+
+    @Test
+    void recognizesExpiredTokenOfAzureByCodeAndMessage() {
+        var reply = BsonDocument.parse("{ok: 0, code: 72, errmsg: 'Expired resume token: abc'}");
+        SourceException error =
+                DriverErrors.translateError("aggregate", "app", new MongoCommandException(reply, new ServerAddress()));
+
+        assertThat(DriverErrors.translateChangeStreamError(error, true).getCode())
+                .isEqualTo("RESUME_TOKEN_EXPIRED");
+    }
+
+    @Test
+    void warnsWhenWriteRateFillsChangeLogWithinAnHour() {
+        Finding peak = RetentionChecker.evaluateRetention(400e6, 30e6, "remedy");
+
+        assertThat(peak.severity()).isEqualTo(Finding.Severity.WARNING);
+        assertThat(peak.message()).contains("about 13 s");
+        assertThat(RetentionChecker.evaluateRetention(400e6, 0, "remedy").severity())
+                .isEqualTo(Finding.Severity.OK);
+    }
+
+    private static Dialect parseHello(String json) {
+        return Dialect.fromHello(BsonDocument.parse(json));
+    }
+}

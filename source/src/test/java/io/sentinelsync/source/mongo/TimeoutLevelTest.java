@@ -1,0 +1,38 @@
+package io.sentinelsync.source.mongo;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TimeoutLevelTest {
+    private final TimeoutLevel level = new TimeoutLevel(Duration.ofSeconds(1), 0);
+
+    @Test
+    void keepsShortTimeoutAfterSeparateFrozenSockets() {
+        level.recordTimeout(0);
+        level.recordProgress(SECONDS.toNanos(2));
+        level.recordTimeout(SECONDS.toNanos(5));
+
+        assertThat(level.getTimeout()).hasSeconds(1);
+    }
+
+    @Test
+    void outlastsSlowEventAlthoughEachReopenRepeatsSentinel() {
+        long nowNanos = 0;
+        for (int expectedSeconds : List.of(1, 1, 4, 16)) {
+            level.recordProgress(nowNanos + 1);
+            assertThat(level.getTimeout()).hasSeconds(expectedSeconds);
+            nowNanos += level.getTimeout().toNanos();
+            level.recordTimeout(nowNanos);
+        }
+        level.recordReply(nowNanos, nowNanos + SECONDS.toNanos(18));
+
+        level.recordProgress(SECONDS.toNanos(300));
+        assertThat(level.getTimeout()).hasSeconds(64);
+        level.recordProgress(SECONDS.toNanos(900));
+        assertThat(level.getTimeout()).hasSeconds(1);
+    }
+}
