@@ -1,0 +1,121 @@
+package io.sentinelsync.cli.sdk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An unmodified PowerSync Node.js SDK in a child process, with the schema and connector of examples/field-ops. Not
+ * thread-safe.
+ */
+public final class SdkTablet implements AutoCloseable {
+    /**
+     * The SDK's connect options.
+     *
+     * @param connectionMethod {@code http} or {@code web-socket}
+     * @param checkpointMode {@code legacy} or {@code requests}
+     */
+    public record Options(String connectionMethod, String checkpointMode, int retryDelayMs, int crudUploadThrottleMs) {
+        public static final Options HTTP = new Options("http", "legacy");
+
+        public Options(String connectionMethod, String checkpointMode) {
+            this(connectionMethod, checkpointMode, 200, 0);
+        }
+    }
+
+    private final NodeScript driver;
+    private final String token;
+    private final String backendUrl;
+    private final Options options;
+
+    private SdkTablet(Path directory, String token, String backendUrl, Options options) throws IOException {
+        String databaseFile = directory.resolve("tablet.db").toAbsolutePath().toString();
+        this.driver = new NodeScript(directory.resolve("tablet.log"), Map.of(), "test/driver.ts", databaseFile);
+        this.token = token;
+        this.backendUrl = backendUrl;
+        this.options = options;
+    }
+
+    /**
+     * Starts a tablet whose database and log are in {@code directory}, and returns after its first checkpoint.
+     *
+     * @param backendUrl of a {@link FieldOpsExample}; empty for a tablet that makes no edits
+     */
+    public static SdkTablet start(Path directory, String syncUrl, String token, String backendUrl, Options options)
+            throws IOException {
+        var tablet = new SdkTablet(directory, token, backendUrl, options);
+        try {
+            tablet.connect(syncUrl);
+            tablet.waitForCheckpoint();
+            return tablet;
+        } catch (RuntimeException e) {
+            tablet.driver.close();
+            throw e;
+        }
+    }
+
+    /** Connects to {@code syncUrl}, replacing any current connection. */
+    public void connect(String syncUrl) {
+        Map<String, String> endpoints = Map.of("syncUrl", syncUrl, "backendUrl", backendUrl, "token", token);
+        sendCommand(Map.of("name", "connect", "endpoints", endpoints, "options", options));
+    }
+
+    public void disconnect() {
+        sendCommand(Map.of("name", "disconnect"));
+    }
+
+    /** Runs a local write, which the SDK uploads while it is connected. */
+    public void executeSql(String sql, Object... parameters) {
+        sendCommand(Map.of("name", "execute", "sql", sql, "parameters", parameters));
+    }
+
+    /** Waits until a checkpoint is applied after the last connect or write. It confirms all of the tablet's edits. */
+    public void waitForCheckpoint() {
+        sendCommand(Map.of("name", "waitForCheckpoint"));
+    }
+
+    /** Returns the first column of each result row as text. */
+    public List<String> queryValues(String sql, Object... parameters) {
+        return sendCommand(Map.of("name", "query", "sql", sql, "parameters", parameters))
+                .valueStream()
+                .map(row -> row.iterator().next().asText())
+                .toList();
+    }
+
+    /** Waits until {@link #queryValues} returns {@code expected}. */
+    public void waitForValues(String sql, String... expected) {
+        await().atMost(NodeScript.TIMEOUT)
+                .pollInterval(Duration.ofMillis(20))
+                .pollInSameThread()
+                .untilAsserted(() -> assertThat(queryValues(sql)).as(sql).containsExactly(expected));
+    }
+
+    /** Returns the messages that the SDK has logged as warnings or errors. */
+    public List<String> getWarnings() {
+        return sendCommand(Map.of("name", "getWarnings"))
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+    }
+
+    /** Stops the process, and fails if there was a checksum mismatch, which the SDK hides by downloading again. */
+    @Override
+    public void close() {
+        try (driver) {
+            assertThat(getWarnings()).noneMatch(warning -> warning.contains("Checksums didn't match"));
+        }
+    }
+
+    private JsonNode sendCommand(Map<String, Object> command) {
+        driver.writeLine(Json.encode(command).toUtf8());
+        return Json.decode(Bytes.fromUtf8(driver.readLineContaining("")), JsonNode.class);
+    }
+}
