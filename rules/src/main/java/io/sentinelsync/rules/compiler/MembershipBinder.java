@@ -8,7 +8,6 @@ import io.sentinelsync.rules.plan.Operator;
 import io.sentinelsync.rules.value.JsonFunctions;
 import java.util.List;
 import java.util.stream.Stream;
-import net.sf.jsqlparser.expression.ArrayConstructor;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
@@ -35,11 +34,10 @@ record MembershipBinder(SelectBinder select, ExpressionBinder expressions) {
         Expression right = ExpressionBinder.removeParentheses(in.getRightExpression());
         if (right instanceof ParenthesedExpressionList<?> list) {
             return createListTest(value, expressions.bindExpressions(list));
-        } else if (right instanceof ArrayConstructor array) {
-            return createListTest(value, expressions.bindExpressions(array.getExpressions()));
+
         } else if (right instanceof Function row
                 && row.getMultipartName().size() == 1
-                && select.query.getToken(row.getName()).hasImage("ROW")) {
+                && select.query.getToken(row.getName()).getName().matches("row|array")) {
             return createListTest(value, expressions.bindExpressions(row.getParameters()));
         }
         Operand operand = bindOperand(right);

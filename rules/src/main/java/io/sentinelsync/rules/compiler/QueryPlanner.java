@@ -109,6 +109,8 @@ final class QueryPlanner {
                                 .formatted(parameterNames));
             }
             List<Expr> filters = new ArrayList<>(graph.getFilters(primary));
+            // A data query cannot read the request, so these filters are constants.
+            filters.addAll(graph.getFilters(Sources.REQUEST));
             List<Expr> keys = new ArrayList<>();
             for (Expr parameter : parameters) {
                 List<Expr> operands = graph.getOperands(primary).stream()

@@ -21,7 +21,7 @@ import net.sf.jsqlparser.parser.TokenMgrException;
  *       names, and the parser cannot accept a clause that the compiler would ignore.
  *   <li>{@code -> 'key'} becomes the postfix cast {@code ::placeholder}, because the parser would take all of {@code
  *       'key' || x} as the key.
- *   <li>{@code CAST(x AS t)} and {@code substring(x FROM a FOR b)} become ordinary calls.
+ *   <li>{@code CAST(x AS t)}, {@code ARRAY[a, b]} and {@code substring(x FROM a FOR b)} become ordinary calls.
  *   <li>An empty select list becomes {@code ?}.
  * </ul>
  *
@@ -76,7 +76,10 @@ final class SqlNormalizer {
                     token.kind != CCJSqlParserConstants.EOF;
                     token = lexer.getNextToken()) {
                 offset = token.absoluteBegin - 1;
-                tokens.add(new SqlToken(token.image.strip(), offset));
+                // The lexer reports blank lines, and a line with only a slash, as statement separators.
+                if (!token.image.isBlank()) {
+                    tokens.add(new SqlToken(token.image.strip(), offset));
+                }
                 if (tokens.size() > MAX_TOKEN_COUNT) {
                     throw new QueryException("The query exceeds the limit of " + MAX_TOKEN_COUNT + " tokens.");
                 }
@@ -117,7 +120,7 @@ final class SqlNormalizer {
                     .formatted(word, next.hasImage("BY") ? " BY" : next.hasImage("JOIN") ? " JOIN" : ""));
         } else if (isArgumentSeparator(word)) {
             emitToken(",", token);
-        } else if (KEYWORDS.contains(word) || (word.equals("ARRAY") && next.hasImage("["))) {
+        } else if (KEYWORDS.contains(word)) {
             emitToken(word, token);
             if (word.equals("SELECT") && (next.hasImage("FROM") || next.hasImage("WHERE") || next.hasImage(""))) {
                 emitToken("?", token);
@@ -173,7 +176,7 @@ final class SqlNormalizer {
                 || (image.equals(")") && peekToken(-1).hasImage("+"))) {
             throw origin.createError("SQL syntax error at '%s'.".formatted(image));
         }
-        text.append(image).append('\n');
+        text.append(image.equals("[") ? "(" : image.equals("]") ? ")" : image).append(" \n");
         origins.add(origin);
     }
 

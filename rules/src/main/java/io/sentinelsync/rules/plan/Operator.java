@@ -113,13 +113,13 @@ public enum Operator {
         Object first = arguments[0];
         Object last = arguments[arguments.length - 1];
         return switch (this) {
-            case AND, OR, CASE, EXISTS, EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+            case AND, OR, CASE, EXISTS, IN_LIST, EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
                 throw new IllegalStateException("operator=" + this + " is not evaluated from an argument array");
             case NOT -> fromBoolean(!SqlValues.isTrue(first));
             case IS -> fromBoolean(first == null ? last == null : last != null && SqlValues.compare(first, last) == 0);
             case BETWEEN ->
                 fromBoolean(SqlValues.compare(first, arguments[1]) >= 0 && SqlValues.compare(first, last) <= 0);
-            case IN_LIST -> testMembership(arguments);
+
             case IN_JSON -> fromBoolean(JsonFunctions.containsValue(last, first));
             case OVERLAP -> fromBoolean(JsonFunctions.haveCommonValue(first, last));
             case ADD -> applyArithmetic(first, last, BigInteger::add, Double::sum);
@@ -158,20 +158,5 @@ public enum Operator {
             case UNIXEPOCH -> DateFunctions.toUnixEpoch(arguments);
             case DATETIME -> DateFunctions.toDateTime(arguments);
         };
-    }
-
-    private static @Nullable Long testMembership(Object[] arguments) {
-        if (arguments[0] == null) {
-            return null;
-        }
-        boolean hasNull = false;
-        for (int i = 1; i < arguments.length; i++) {
-            if (arguments[i] == null) {
-                hasNull = true;
-            } else if (SqlValues.compare(arguments[0], arguments[i]) == 0) {
-                return SqlValues.TRUE;
-            }
-        }
-        return hasNull ? null : SqlValues.FALSE;
     }
 }

@@ -52,6 +52,7 @@ final class ExpressionCompiler<I> {
         List<Evaluator<I>> arguments = compileExpressions(call.arguments());
         return switch (operator) {
             case AND, OR -> compileConnective(arguments, operator == Operator.OR);
+            case IN_LIST -> compileMembership(arguments);
             case CASE -> compileCase(arguments);
             default ->
                 operator.isComparison()
@@ -80,6 +81,25 @@ final class ExpressionCompiler<I> {
                 }
             }
             return arguments.get(defaultIndex).evaluate(input, elements);
+        };
+    }
+
+    private Evaluator<I> compileMembership(List<Evaluator<I>> arguments) {
+        return (input, elements) -> {
+            Object value = arguments.get(0).evaluate(input, elements);
+            if (value == null) {
+                return null;
+            }
+            boolean hasNull = false;
+            for (int i = 1; i < arguments.size(); i++) {
+                Object candidate = arguments.get(i).evaluate(input, elements);
+                if (candidate == null) {
+                    hasNull = true;
+                } else if (SqlValues.compare(value, candidate) == 0) {
+                    return SqlValues.TRUE;
+                }
+            }
+            return hasNull ? null : SqlValues.FALSE;
         };
     }
 
