@@ -44,4 +44,17 @@ public interface LogStateMachine {
 
     /** Follows each {@link #onLeaderReady}, at the latest when the log closes. Must not block. */
     default void onLeadershipLost() {}
+
+    /** Returns false to decline leadership transfers. Unlike the calls above, it comes at any time and must not block. */
+    default boolean canLead() {
+        return true;
+    }
+
+    /**
+     * Returns true, constantly, if followers must learn of each commit at once, at the cost of a message. Otherwise they
+     * learn of it with the next entry or within 50 ms.
+     */
+    default boolean needsPromptFollowerApply() {
+        return false;
+    }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
@@ -15,9 +16,13 @@ public interface RaftHost extends AutoCloseable {
      * Starts a host that stores its logs under {@code directory}. {@code onFatalError} is called when a disk or a state
      * machine fails, and must stop the node without blocking.
      */
-    @SuppressWarnings("DoNotCallSuggester")
     static RaftHost start(NodeId nodeId, Path directory, Rpc rpc, Consumer<Throwable> onFatalError) {
-        throw new UnsupportedOperationException("The Ratis host is not implemented yet.");
+        return start(nodeId, directory, rpc, RecoveryAdvisor.NONE, onFatalError);
+    }
+
+    static RaftHost start(
+            NodeId nodeId, Path directory, Rpc rpc, RecoveryAdvisor advisor, Consumer<Throwable> onFatalError) {
+        return new RatisHost(nodeId, directory, rpc, advisor, onFatalError);
     }
 
     /**
@@ -43,6 +48,9 @@ public interface RaftHost extends AutoCloseable {
      * Raft, or 0. A bare majority does not resume while a reachable node has seen more than its logs hold.
      */
     void addWitness(LongUnaryOperator seenIndexByGroup);
+
+    /** Prepares a stop: hands over every group that has a suitable follower and declines later transfers. Never fails. */
+    CompletableFuture<Void> handOverLeadership();
 
     @Override
     void close();

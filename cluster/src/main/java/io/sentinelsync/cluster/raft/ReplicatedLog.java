@@ -51,7 +51,17 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Changes the voters. New members must have opened the log; they catch up before they count. Leader only. */
     CompletableFuture<Void> setMembers(List<Member> members);
 
+    /** Calls {@code onLeadershipLost} when the transfer starts, and {@code onLeaderReady} again if it then fails. */
     CompletableFuture<Void> transferLeadership(NodeId target);
+
+    /** Transfers leadership to the most suitable follower; does nothing if none can take it. */
+    CompletableFuture<Void> handOverLeadership();
+
+    /** Returns true on the leader if {@code follower} has been caught up, fast and able to lead for some seconds. */
+    boolean isFollowerStable(NodeId follower);
+
+    /** Returns true if every member is empty and none may found the group, so that it cannot start. */
+    boolean isLost();
 
     /** Returns the size of the log's files, as of the last few seconds. */
     long getLogBytes();

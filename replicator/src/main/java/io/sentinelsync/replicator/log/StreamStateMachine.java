@@ -125,6 +125,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
         replaceState(null);
     }
 
+    @Override
     public boolean canLead() {
         return owner.canLead();
     }

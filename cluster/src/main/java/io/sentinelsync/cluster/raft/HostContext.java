@@ -1,0 +1,34 @@
+package io.sentinelsync.cluster.raft;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.sentinelsync.cluster.rpc.Rpc;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * What the logs of one node share.
+ *
+ * @param pool runs everything that can block
+ * @param snapshotLimiter limits the bytes per second of all outgoing snapshots
+ * @param acceptsLeadership cleared when the node hands over its groups
+ */
+record HostContext(
+        Member self,
+        Rpc rpc,
+        RecoveryAdvisor advisor,
+        Consumer<Throwable> onFatalError,
+        Executor pool,
+        RateLimiter snapshotLimiter,
+        List<LongUnaryOperator> witnesses,
+        AtomicBoolean acceptsLeadership) {
+
+    long getSeenIndex(long groupId) {
+        return witnesses.stream()
+                .mapToLong(witness -> witness.applyAsLong(groupId))
+                .max()
+                .orElse(0);
+    }
+}

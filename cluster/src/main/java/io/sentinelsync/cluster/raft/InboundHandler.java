@@ -1,0 +1,131 @@
+package io.sentinelsync.cluster.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Passes other members' messages to Ratis and enforces the vote floor. Calls must be serialized: Ratis appends outside
+ * its server lock, so a concurrent vote could be decided on a log that lacks entries about to be acknowledged.
+ */
+final class InboundHandler {
+    private static final int MAX_APPLY_LAG_TO_LEAD = 256;
+
+    private final RatisMember member;
+    private final RaftServer.Division division;
+    private final RatisTransport transport;
+    private CompletableFuture<?> lastDurableReply = completedFuture(null);
+
+    InboundHandler(RatisMember member, RaftServer.Division division, RatisTransport transport) {
+        this.member = member;
+        this.division = division;
+        this.transport = transport;
+    }
+
+    /** Returns whether {@code request} changes the term, the role or the lineage, which waits for the disk. */
+    boolean mayBlock(RaftProtocol.AppendRequest request) {
+        DivisionInfo info = division.getInfo();
+        return !info.isFollower()
+                || info.getCurrentTerm() != request.body().getLeaderTerm()
+                || request.header().lineage()
+                        != member.getGroup().getDirectory().getManifest().lineage();
+    }
+
+    /**
+     * Returns whether a current leader contradicts an entry that this member has committed, which happens when the
+     * others resumed from old disks while it was away.
+     */
+    boolean hasDiverged(AppendEntriesRequestProto request) {
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
+        if (request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
+            return false;
+        }
+        TermIndexProto previous = request.getPreviousLog();
+        boolean diverged =
+                request.hasPreviousLog() && contradictsCommit(previous.getTerm(), previous.getIndex(), commitIndex);
+        for (LogEntryProto entry : request.getEntriesList()) {
+            diverged |= contradictsCommit(entry.getTerm(), entry.getIndex(), commitIndex);
+        }
+        return diverged;
+    }
+
+    CompletableFuture<RaftProtocol.AppendReply> handleAppend(RaftProtocol.AppendRequest request) throws IOException {
+        GroupContext group = member.getGroup();
+        if (request.body().getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+            if (request.header().lineage() != group.getDirectory().getManifest().lineage()) {
+                group.getDirectory().writeLineage(request.header().lineage());
+            }
+            if (division.getInfo().isCandidate()) {
+                transport.cancelCalls();
+            }
+            group.setUnverified(request.unverified());
+            member.setReplicatedIndex(request.replicatedIndex());
+        }
+        CompletableFuture<AppendEntriesReplyProto> reply =
+                ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request.body());
+        if (request.durable()) {
+            // Ratis acknowledges a resent entry at once, even if its first copy is still queued for the disk.
+            reply = reply.thenCombine(lastDurableReply, (body, earlier) -> body);
+            lastDurableReply = reply.exceptionally(failure -> null);
+        }
+        return reply.thenApply(body -> {
+            if (!member.isRunning()) {
+                throw new ServiceException(RaftError.LOG_CLOSED, "The log of %s has stopped.".formatted(group));
+            }
+            return new RaftProtocol.AppendReply(canLead(), body);
+        });
+    }
+
+    RaftProtocol.VoteReply handleVote(RequestVoteRequestProto request) throws IOException {
+        GroupContext group = member.getGroup();
+        var candidateEntry = EntryId.of(TermIndex.valueOf(request.getCandidateLastEntry()));
+        if (candidateEntry.precedes(group.getVoteFloor())) {
+            throw new ServiceException(
+                    RaftError.LOG_RECOVERING,
+                    "The candidate's log ends at %s, before voteFloor=%s."
+                            .formatted(candidateEntry, group.getVoteFloor()));
+        }
+        if (!request.getPreVote()
+                && request.getCandidateTerm() > division.getInfo().getCurrentTerm()) {
+            transport.cancelCalls();
+        }
+        // Ratis would ignore the vote of an empty member, which the floor makes safe, and would close a removed one.
+        RequestVoteReplyProto reply = division.getRaftServer().requestVote(request).toBuilder()
+                .clearLastEntry()
+                .clearShouldShutdown()
+                .build();
+        return new RaftProtocol.VoteReply(group.isUnverified(), reply);
+    }
+
+    private boolean canLead() {
+        return member.getHost().acceptsLeadership().get()
+                && division.getRaftLog().getLastCommittedIndex()
+                                - member.getAdapter().getAppliedIndex()
+                        < MAX_APPLY_LAG_TO_LEAD
+                && member.getGroup().getStateMachine().canLead();
+    }
+
+    private boolean contradictsCommit(long term, long index, long commitIndex) {
+        if (index > commitIndex) {
+            return false;
+        }
+        EntryId local = member.findEntryId(index);
+        if (local != null) {
+            return local.term() != term;
+        }
+        EntryId committed = member.findEntryId(commitIndex);
+        return committed != null && term > committed.term();
+    }
+}

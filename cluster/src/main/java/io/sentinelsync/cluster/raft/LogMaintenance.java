@@ -1,0 +1,89 @@
+package io.sentinelsync.cluster.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.RaftServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The periodic work of a running member: heartbeats, leader health, state flushes and purging. */
+final class LogMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
+    private static final long QUORUM_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** The log that is kept for an absent member, so that a restart does not cost it a snapshot. */
+    private static final long MAX_RETAINED_BYTES = 512L << 20;
+
+    private final LeaderWatchdog watchdog = new LeaderWatchdog();
+    private volatile long logBytes;
+
+    long getLogBytes() {
+        return logBytes;
+    }
+
+    /** Does not block. Called from the host's timer thread only. */
+    void superviseLeadership(RatisMember member) {
+        RaftServer.Division division = member.getDivision();
+        if (!division.getInfo().isLeader()) {
+            watchdog.clearSamples();
+            return;
+        }
+        long flushIndex = division.getRaftLog().getFlushIndex();
+        long lowestIndex = flushIndex;
+        long highestIndex = -1;
+        int voterCount = 1;
+        int responsiveCount = 1;
+        for (PipelinedAppender appender : member.getAppenders()) {
+            appender.onTick();
+            lowestIndex = Math.min(lowestIndex, appender.getMatchIndex());
+            if (division.getRaftConf().getPeer(appender.getFollowerId()) != null) {
+                highestIndex = Math.max(highestIndex, appender.getMatchIndex());
+                voterCount++;
+                responsiveCount += appender.getSilenceNanos() < QUORUM_SILENCE_NANOS ? 1 : 0;
+            }
+        }
+        member.setReplicatedIndex(lowestIndex);
+        switch (watchdog.recordSample(2 * responsiveCount > voterCount, flushIndex, highestIndex)) {
+            case NONE -> {}
+            case STEP_DOWN -> {
+                LOG.warn(
+                        "The leader of {} steps down: {} of {} voters respond",
+                        member.getGroup(),
+                        responsiveCount,
+                        voterCount);
+                // Its vote requests would reset the followers' election timers.
+                member.deferCampaign(Duration.ofSeconds(1));
+                member.getLeaderOperations().stepDown();
+            }
+            case HAND_OVER -> {
+                LOG.warn("The leader of {} hands over: its disk is slower than a follower's", member.getGroup());
+                member.getLeaderOperations().handOverLeadership();
+            }
+        }
+    }
+
+    /** Flushes the state machine and deletes the segments that neither it nor another member needs. Blocks. */
+    void purgeLog(RatisMember member) throws IOException {
+        long releasedIndex = member.getAdapter().flushState();
+        long retainedIndex = member.getReplicatedIndex();
+        long byteCount = 0;
+        for (Map.Entry<Long, Path> segment :
+                member.getGroup().getDirectory().listSegments().descendingMap().entrySet()) {
+            byteCount += segment.getValue().toFile().length();
+            if (byteCount > MAX_RETAINED_BYTES) {
+                retainedIndex = Math.max(retainedIndex, segment.getKey());
+            }
+        }
+        logBytes = byteCount;
+        for (PipelinedAppender appender : member.getAppenders()) {
+            if (appender.holdsPurge()) {
+                retainedIndex = Math.min(retainedIndex, appender.getMatchIndex());
+            }
+        }
+        // The entry at the boundary stays: a restart or a follower's next request needs its term.
+        member.getDivision().getRaftLog().purge(Math.min(releasedIndex, retainedIndex) - 1);
+    }
+}

@@ -1,0 +1,165 @@
+package io.sentinelsync.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The restart rule (I9) with real disks. */
+@Execution(ExecutionMode.CONCURRENT)
+class RestartTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void emptyOldAndTornMembersCatchUpUnderLiveLeader() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            int follower = (group.awaitLeader() + 1) % 3;
+            List<CheckedRunnable<IOException>> diskFaults = List.of(
+                    () -> group.backUpDisk(follower),
+                    () -> group.restoreDisk(follower),
+                    () -> group.wipeDisk(follower),
+                    () -> overwriteBytes(
+                            group.listSegments(follower).lastEntry().getValue(), 3000));
+            for (CheckedRunnable<IOException> fault : diskFaults) {
+                group.commitEntries(5, 1000);
+                group.awaitConvergence();
+                group.stopNodes(follower);
+                fault.run();
+                group.startNodes(follower);
+                group.awaitConvergence();
+            }
+        }
+    }
+
+    @Test
+    void emptyMemberDoesNotElectLaggingMember() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.stopNodes(2);
+            group.commitEntries(10, 100);
+            group.stopNodes(0, 1);
+            group.wipeDisk(1);
+            group.startNodes(1, 2);
+            group.assertNoLeader();
+            group.startNodes(0);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void twoWipedFoundersRecoverFromTheThirdInsteadOfFounding() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.stopNodes(0, 1, 2);
+            group.wipeDisk(0);
+            group.wipeDisk(1);
+            group.startNodes(0, 1);
+            group.assertNoLeader();
+            group.startNodes(2);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void wipedSoleFounderRejoinsGroupThatHasGrown() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            group.startNodes(1, 2);
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 1, 2)));
+            group.awaitConvergence();
+            group.stopNodes(0);
+            group.commitEntries(1, 100);
+            group.wipeDisk(0);
+            group.startNodes(0);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void bareMajorityResumesUnverifiedWhenSecondMemberRestartsIntact() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            assertThat(group.getNode(group.awaitLeader()).log().isRecoveryUnverified())
+                    .isFalse();
+            group.stopNodes(0, 1);
+            group.startNodes(1);
+            group.awaitConvergence();
+            ReplicatedLog leader = group.getNode(group.awaitLeader()).log();
+            assertThat(leader.isRecoveryUnverified()).isTrue();
+            leader.markRecoveryVerified();
+            await().until(() -> !group.getNode(1).log().isRecoveryUnverified()
+                    && !group.getNode(2).log().isRecoveryUnverified());
+        }
+    }
+
+    @Test
+    void bareMajorityResumesAfterFullOutageWithUnequalLogs() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.stopNodes(2);
+            group.commitEntries(10, 100);
+            group.stopNodes(0, 1);
+            group.startNodes(2, 1);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void oldMajorityWaitsWhileWitnessHasSeenMore() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            long lastIndex = leaveSuffixOnFirstMemberOnly(group);
+            group.startNodes(1, 2);
+            group.getNode(2).host().addWitness(groupId -> lastIndex);
+            group.assertNoLeader();
+            group.startNodes(0);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void memberDiscardsSuffixThatUnwitnessedOldMajorityHasReplaced() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            leaveSuffixOnFirstMemberOnly(group);
+            group.acknowledgedHashes.clear();
+            group.startNodes(1, 2);
+            group.awaitConvergence();
+            assertThat(group.getNode(group.awaitLeader()).log().isRecoveryUnverified())
+                    .isTrue();
+            group.startNodes(0);
+            group.awaitConvergence();
+        }
+    }
+
+    /** Stops all members, with member 1 restored from a backup and member 2 behind. Returns the last committed index. */
+    private static long leaveSuffixOnFirstMemberOnly(TestGroup group) throws IOException {
+        group.awaitConvergence();
+        group.stopNodes(1);
+        group.backUpDisk(1);
+        group.startNodes(1);
+        group.awaitConvergence();
+        group.stopNodes(2);
+        long lastIndex = group.commitEntries(10, 100);
+        group.awaitConvergence();
+        ListStateMachine state = group.getNode(0).state();
+        group.stopNodes(0, 1);
+        state.flush();
+        group.restoreDisk(1);
+        return lastIndex;
+    }
+
+    private static void overwriteBytes(Path file, long offset) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.write(TestGroup.createEntry(0, 512).toByteBuffer(), offset);
+        }
+    }
+}
