@@ -63,8 +63,7 @@ final class SnapshotScanner {
             IndexOverlay index,
             Sequencer sequencer,
             BarrierScheduler barriers,
-            StreamEffects effects,
-            long nowNanos) {
+            StreamEffects effects) {
         this.sequencer = sequencer;
         this.index = index;
         this.barriers = barriers;
@@ -79,8 +78,6 @@ final class SnapshotScanner {
         estimatedDocumentCount = plan.estimatedDocumentCount();
         scannedDocumentCount = plan.scannedDocumentCount();
         scannedBytes = plan.scannedBytes();
-        nextSurveyNanos = nowNanos;
-        surveyBarrierIndex = barriers.requestBarrier();
     }
 
     /** Discards all progress: a finished range is correct only while the stream has missed no event since its scan. */
@@ -88,7 +85,7 @@ final class SnapshotScanner {
         catalog.clearIdentities();
         scans.forEach(scan -> catalog.markIndexed(scan.getCollection()));
         scans.clear();
-        activeScans.clear();
+        discardReads(nowNanos);
         readFailures.recordSuccess();
         surveyFailures.recordSuccess();
         reason = newReason;
@@ -96,10 +93,20 @@ final class SnapshotScanner {
         scannedDocumentCount = 0;
         scannedBytes = 0;
         isPlanChanged = true;
+        replacedCollection = null;
+    }
+
+    /**
+     * Discards the reads that no barrier has confirmed. They can be ahead of the stream's position, and a restore from
+     * backup can undo what they saw while leaving that position valid.
+     */
+    void discardReads(long nowNanos) {
+        activeScans.forEach(RangeScan::discardChunk);
+        activeScans.clear();
         pendingSurvey = null;
         nextSurveyNanos = nowNanos;
         completionBarrierIndex = NO_BARRIER;
-        replacedCollection = null;
+        surveyBarrierIndex = barriers.requestBarrier();
     }
 
     void observeChange(EvaluatedDocument document) {
@@ -164,7 +171,9 @@ final class SnapshotScanner {
 
     /** A lagging cursor delays barriers and so keeps chunks held, which throttles the reads. */
     boolean canStartRead(ResourceLimits limits, long nowNanos) {
-        if (activeScans.size() == scans.size() || !readFailures.isRetryDue(nowNanos)) {
+        if (activeScans.size() == scans.size()
+                || !barriers.isObserved(surveyBarrierIndex)
+                || !readFailures.isRetryDue(nowNanos)) {
             return false;
         }
         long readCount = activeScans.stream().filter(RangeScan::isReading).count();
@@ -286,7 +295,9 @@ final class SnapshotScanner {
         }
         isPlanChanged = true;
         completionBarrierIndex = NO_BARRIER;
-        // The next survey's low watermark must follow this survey, or a lagging server would show a false drop.
+        // Later low watermarks must follow this survey in the source's order. Otherwise a key that was written just
+        // before
+        // an unreported drop would count as touched and survive, and a lagging server could show a false drop.
         surveyBarrierIndex = barriers.requestBarrier();
     }
 

@@ -80,7 +80,7 @@ public final class StreamProtocol {
         cursor = new CursorSupervisor(effects, stallTimeoutNanos, nowNanos);
         barriers = new BarrierScheduler(streamId, random, effects);
         pacer = new CommitPacer(settings, effects, nowNanos);
-        scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects, nowNanos);
+        scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
         validator = new SentinelValidator(effects);
     }
 
@@ -92,6 +92,7 @@ public final class StreamProtocol {
     public void onCursorOpened(long cursorId, long nowNanos) {
         if (cursor.isCurrent(cursorId)) {
             cursor.markOpen(nowNanos);
+            scanner.discardReads(nowNanos);
             barriers.issueBarrier(getHighestKnownCounter(), nowNanos);
         }
     }

@@ -1,0 +1,11 @@
+package io.sentinelsync.replicator.simulation;
+
+/** Faults in the service itself, introduced around the production classes to show that the checker finds them. */
+enum Defect {
+    NONE,
+    REQUEST_JOINS_BUMP_IN_FLIGHT,
+    ANSWER_ON_ACKNOWLEDGEMENT,
+    TOKEN_SAVED_BEFORE_EVENTS,
+    EVENT_APPLIED_TWICE,
+    MISSING_REMOVE
+}

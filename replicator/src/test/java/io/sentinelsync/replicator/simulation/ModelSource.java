@@ -1,0 +1,328 @@
+package io.sentinelsync.replicator.simulation;
+
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.replicator.protocol.CollectionSurvey;
+import io.sentinelsync.replicator.protocol.StreamEffects.ChunkRequest;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.bson.BsonInt32;
+
+/** A source with opaque tokens, limited retention and lagging servers. It keeps every state for the checker. */
+final class ModelSource {
+    static final Duration RETENTION = Duration.ofSeconds(60);
+    static final int MAX_DOCUMENT_COUNT = 200;
+
+    private static final List<DocumentKey> KEYS = IntStream.range(0, MAX_DOCUMENT_COUNT)
+            .mapToObj(id -> DocumentKey.fromBsonValue(new BsonInt32(id)))
+            .toList();
+
+    record StoredCollection(String identity, SortedMap<Integer, ModelDocument> documents) {}
+
+    /** A write and the state after it. A restore from backup makes the commits a tree. */
+    static final class Commit {
+        /** The real-time order of all commits, those undone by a restore included. */
+        long sequence;
+
+        int logIndex;
+        long nanos;
+        Commit parent;
+        Map<String, StoredCollection> collections = Map.of();
+        Bytes sentinel;
+        boolean isSentinelWrite;
+        ChangeEvent dataEvent;
+
+        ModelDocument findDocument(String collection, int id) {
+            StoredCollection stored = collections.get(collection);
+            return stored == null ? null : stored.documents().get(id);
+        }
+    }
+
+    /** An open change stream. */
+    final class Cursor {
+        private final long generation = cursorGeneration;
+        private int nextIndex;
+
+        private Cursor(int nextIndex) {
+            this.nextIndex = nextIndex;
+        }
+
+        /** Runs {@code action} once a fetch would return events or fail. */
+        void awaitCommit(Runnable action) {
+            if (nextIndex < log.size() || generation != cursorGeneration) {
+                action.run();
+            } else {
+                commitListeners.add(action);
+            }
+        }
+
+        List<ChangeEvent> fetchBatch(int maxCount) {
+            checkAvailable();
+            if (generation != cursorGeneration) {
+                throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The cursor was closed.");
+            }
+            List<ChangeEvent> events = new ArrayList<>();
+            while (nextIndex < log.size() && events.size() < maxCount) {
+                Commit commit = checkRetained(log.get(nextIndex++));
+                if (commit.isSentinelWrite) {
+                    events.add(new ChangeEvent.SentinelChange(issueToken(commit), commit.sentinel));
+                } else if (commit.dataEvent != null) {
+                    events.add(commit.dataEvent);
+                }
+            }
+            return events;
+        }
+
+        /** Silently omits the undelivered events, if there is a sentinel write among them to reveal the gap. */
+        boolean skipEvents() {
+            boolean isDetectable = log.stream().skip(nextIndex).anyMatch(commit -> commit.isSentinelWrite);
+            if (isDetectable) {
+                nextIndex = log.size();
+            }
+            return isDetectable;
+        }
+    }
+
+    private final EventLoop loop;
+    private final List<Commit> log = new ArrayList<>(List.of(new Commit()));
+    private final Map<ResumeToken, Commit> tokens = new HashMap<>();
+    private final Map<Long, List<Commit>> sentinelWritesByCounter = new HashMap<>();
+    private List<Runnable> commitListeners = new ArrayList<>();
+    private long lastSequence;
+    private long cursorGeneration;
+
+    int outageCount;
+    int maxRedeliveredEvents;
+    boolean skipsOnResume;
+    int maxReadLagCommits;
+
+    /** The state from which every scan is served, or null for a recent one. */
+    Commit frozenReadState;
+
+    ModelSource(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    Commit getLastCommit() {
+        return log.get(log.size() - 1);
+    }
+
+    /** Returns one of the last {@code maxDistance + 1} commits. */
+    Commit drawRecentCommit(int maxDistance) {
+        return log.get(Math.max(0, log.size() - 1 - loop.getRandom().nextInt(maxDistance + 1)));
+    }
+
+    List<Commit> findSentinelWrites(long counter) {
+        return sentinelWritesByCounter.getOrDefault(counter, List.of());
+    }
+
+    void putDocument(String collection, int id, int ownerMask, boolean isInvalid) {
+        writeDocument(collection, id, new ModelDocument(id, ownerMask, lastSequence + 1, isInvalid));
+    }
+
+    void deleteDocument(String collection, int id) {
+        if (getLastCommit().findDocument(collection, id) != null) {
+            writeDocument(collection, id, null);
+        }
+    }
+
+    /** Renames {@code collection} over {@code target}, or drops it if {@code target} is null. */
+    void moveCollection(String collection, String target, boolean isReported) {
+        Map<String, StoredCollection> collections = new TreeMap<>(getLastCommit().collections);
+        StoredCollection moved = collections.remove(collection);
+        if (moved == null) {
+            return;
+        }
+        Commit commit = appendCommit();
+        if (target != null) {
+            collections.put(target, new StoredCollection("identity" + commit.sequence, moved.documents()));
+        }
+        commit.collections = collections;
+        commit.dataEvent = isReported ? new ChangeEvent.Discontinuity("A collection was dropped or renamed.") : null;
+    }
+
+    Commit writeSentinel(Bytes sentinel) {
+        Commit commit = appendCommit();
+        commit.sentinel = sentinel;
+        commit.isSentinelWrite = true;
+        return commit;
+    }
+
+    Commit writeSentinel(SentinelDocument sentinel) {
+        Commit commit = writeSentinel(sentinel.toBytes());
+        sentinelWritesByCounter
+                .computeIfAbsent(sentinel.counter(), counter -> new ArrayList<>())
+                .add(commit);
+        return commit;
+    }
+
+    void overwriteCounter(LongUnaryOperator change) {
+        if (SentinelDocument.parse(getLastCommit().sentinel) instanceof SentinelDocument current) {
+            writeSentinel(new SentinelDocument(
+                    current.epoch(),
+                    change.applyAsLong(current.counter()),
+                    current.nonce(),
+                    current.barriers(),
+                    current.requests()));
+        }
+    }
+
+    void deleteSentinel() {
+        writeSentinel((Bytes) null);
+    }
+
+    /** Undoes everything after {@code backup}. Tokens from the undone commits are accepted and start at the present. */
+    void restoreBackup(Commit backup) {
+        log.subList(backup.logIndex + 1, log.size()).clear();
+        closeCursors();
+    }
+
+    void invalidateTokens() {
+        tokens.clear();
+        closeCursors();
+    }
+
+    void closeCursors() {
+        cursorGeneration++;
+        notifyListeners();
+    }
+
+    Cursor openCursor(ResumeToken token) {
+        checkAvailable();
+        int nextIndex = log.size();
+        if (token != null) {
+            Commit commit = tokens.get(token);
+            if (commit == null) {
+                throw new SourceException(SourceError.RESUME_TOKEN_REJECTED, "The token is invalid.");
+            }
+            if (skipsOnResume
+                    || commit.logIndex >= log.size()
+                    || !log.get(commit.logIndex).equals(commit)) {
+                return new Cursor(nextIndex);
+            }
+            nextIndex = checkRetained(commit).logIndex + 1;
+        }
+        int redeliveredCount = loop.getRandom().nextInt(maxRedeliveredEvents + 1);
+        while (redeliveredCount-- > 0 && nextIndex > 1 && isRetained(log.get(nextIndex - 1), RETENTION.dividedBy(2))) {
+            nextIndex--;
+        }
+        return new Cursor(nextIndex);
+    }
+
+    CollectionSurvey surveyCollections(Set<String> knownNames) {
+        Commit state = selectReadState();
+        List<CollectionInfo> collections = new ArrayList<>();
+        List<PendingRange> ranges = new ArrayList<>();
+        state.collections.forEach((name, stored) -> {
+            collections.add(new CollectionInfo(name, stored.identity()));
+            if (!knownNames.contains(name)) {
+                DocumentKey start = DocumentKey.BEFORE_ALL;
+                for (int id : stored.documents().keySet()) {
+                    if (loop.drawChance(0.2)) {
+                        ranges.add(new PendingRange(name, new KeyRange(start, KEYS.get(id)), 5));
+                        start = KEYS.get(id);
+                    }
+                }
+                ranges.add(new PendingRange(name, new KeyRange(start, DocumentKey.AFTER_ALL), 5));
+            }
+        });
+        return new CollectionSurvey(SentinelDocument.parse(state.sentinel), collections, ranges);
+    }
+
+    Chunk readChunk(ChunkRequest request) {
+        Commit state = selectReadState();
+        KeyRange keys = request.keys();
+        List<Chunk.ScannedDocument> documents = Stream.ofNullable(state.collections.get(request.collection()))
+                .flatMap(stored -> stored.documents().values().stream())
+                .filter(document -> keys.containsKey(KEYS.get(document.id())))
+                .limit(request.maxDocumentCount())
+                .map(document -> new Chunk.ScannedDocument(KEYS.get(document.id()), document.encode()))
+                .toList();
+        if (documents.size() < request.maxDocumentCount()) {
+            return new Chunk(state.sentinel, documents, keys, null);
+        }
+        DocumentKey end = documents.get(documents.size() - 1).key().getSuccessor();
+        return new Chunk(state.sentinel, documents, new KeyRange(keys.start(), end), new KeyRange(end, keys.end()));
+    }
+
+    private Commit selectReadState() {
+        checkAvailable();
+        return frozenReadState != null
+                ? frozenReadState
+                : drawRecentCommit(loop.drawChance(0.3) ? maxReadLagCommits : 0);
+    }
+
+    private void writeDocument(String collection, int id, ModelDocument document) {
+        Commit commit = appendCommit();
+        StoredCollection stored = commit.collections.getOrDefault(
+                collection, new StoredCollection("identity" + commit.sequence, new TreeMap<>()));
+        SortedMap<Integer, ModelDocument> documents = new TreeMap<>(stored.documents());
+        documents.compute(id, (key, previous) -> document);
+        commit.collections = new TreeMap<>(commit.collections);
+        commit.collections.put(collection, new StoredCollection(stored.identity(), documents));
+        commit.dataEvent =
+                new ChangeEvent.DocumentChange(collection, KEYS.get(id), document == null ? null : document.encode());
+    }
+
+    private Commit appendCommit() {
+        var commit = new Commit();
+        commit.sequence = ++lastSequence;
+        commit.logIndex = log.size();
+        commit.nanos = loop.getNanos();
+        commit.parent = getLastCommit();
+        commit.collections = commit.parent.collections;
+        commit.sentinel = commit.parent.sentinel;
+        log.add(commit);
+        notifyListeners();
+        return commit;
+    }
+
+    private void notifyListeners() {
+        commitListeners.forEach(listener -> loop.scheduleTask(Duration.ZERO, listener));
+        commitListeners = new ArrayList<>();
+    }
+
+    private ResumeToken issueToken(Commit commit) {
+        var token = new ResumeToken(new BinaryWriter(Long.BYTES)
+                .writeLong(loop.getRandom().nextLong())
+                .toBytes());
+        tokens.put(token, commit);
+        return token;
+    }
+
+    private void checkAvailable() {
+        if (outageCount > 0) {
+            throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The source is failing over.");
+        }
+    }
+
+    private Commit checkRetained(Commit commit) {
+        if (!isRetained(commit, RETENTION)) {
+            throw new SourceException(SourceError.RESUME_TOKEN_EXPIRED, "The token has expired.");
+        }
+        return commit;
+    }
+
+    private boolean isRetained(Commit commit, Duration maxAge) {
+        return loop.getNanos() - commit.nanos <= maxAge.toNanos();
+    }
+}

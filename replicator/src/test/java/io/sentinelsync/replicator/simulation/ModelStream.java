@@ -1,0 +1,105 @@
+package io.sentinelsync.replicator.simulation;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.LogEntry;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.sentinel.Stamp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A stream's log and applied index, and its leaders. Unlike Raft, the log has no terms: it takes entries from every leader
+ * that is still running, so only the predecessor rule (I3) fences them.
+ */
+final class ModelStream implements IndexReader {
+    final StreamId id;
+    final int ownerMask;
+    final PromiseChecker checker;
+    final List<Reason> events = new ArrayList<>();
+    final List<LogEntry> entries = new ArrayList<>();
+
+    private final Simulation simulation;
+    private final NavigableMap<Bytes, Bytes> index = new TreeMap<>();
+    private AppliedState state = AppliedState.INITIAL;
+    private long lastLogIndex;
+    private ModelLeader leader;
+
+    ModelStream(Simulation simulation, int ownerMask) {
+        this.simulation = simulation;
+        this.ownerMask = ownerMask;
+        id = StreamId.generate(simulation.loop.getRandom());
+        checker = new PromiseChecker(simulation.source, ownerMask);
+    }
+
+    AppliedState getState() {
+        return state;
+    }
+
+    StreamProgress getProgress() {
+        return state.progress();
+    }
+
+    ScanPlan getScanPlan() {
+        return ScanPlan.readFrom(this);
+    }
+
+    ModelLeader getLeader() {
+        return leader;
+    }
+
+    /** Starts a leader without telling the previous one. */
+    void electLeader() {
+        leader = new ModelLeader(simulation, this);
+    }
+
+    /** Asks for a checkpoint that covers every write so far, and repeats the request as a gateway does. */
+    long requestCheckpoint() {
+        long nonce = simulation.loop.getRandom().nextLong();
+        checker.recordRequest(nonce);
+        sendRequest(new Stamp.CheckpointRequest(Simulation.RULE_SET, 1, nonce));
+        return nonce;
+    }
+
+    /** Commits and applies an entry, and returns whether it was accepted. */
+    boolean commitEntry(Bytes encoded) {
+        LogEntry entry = LogEntry.decode(encoded);
+        AppliedState next = AppliedState.acceptEntry(state.head(), ++lastLogIndex, entry, encoded);
+        if (next == null) {
+            return false;
+        }
+        entry.indexChanges().forEach(change -> index.compute(change.key(), (key, previous) -> change.value()));
+        state = next;
+        entries.add(entry);
+        checker.checkEntry(entry.toFeedEntry(next.head()), next.progress().resnapshotCount());
+        return true;
+    }
+
+    @Override
+    public Bytes readValue(Bytes key) {
+        return index.get(key);
+    }
+
+    @Override
+    public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
+        NavigableMap<Bytes, Bytes> range = new TreeMap<>();
+        index.subMap(start, end).entrySet().stream()
+                .limit(maxCount)
+                .forEach(entry -> range.put(entry.getKey(), entry.getValue()));
+        return range;
+    }
+
+    private void sendRequest(Stamp.CheckpointRequest request) {
+        if (!checker.isAnswered(request.nonce())) {
+            simulation.sendStamp(request);
+            simulation.loop.scheduleTask(Duration.ofSeconds(1), () -> sendRequest(request));
+        }
+    }
+}

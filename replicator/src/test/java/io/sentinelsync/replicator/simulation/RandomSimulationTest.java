@@ -1,0 +1,79 @@
+package io.sentinelsync.replicator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.sentinelsync.core.StreamHead;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Reproduce a failure with {@code -Dsimulation.firstSeed=SEED -Dsimulation.seedCount=1}. */
+class RandomSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000);
+    private static final int SEEDS_PER_DEFECT = 200;
+
+    private static final Map<Defect, String> VIOLATED_PROMISES = Map.of(
+            Defect.REQUEST_JOINS_BUMP_IN_FLIGHT, "P3: the answer .* precedes the write .*",
+            Defect.ANSWER_ON_ACKNOWLEDGEMENT, "P3: .* before the stream has reached it",
+            Defect.TOKEN_SAVED_BEFORE_EVENTS, "P[12]: .*",
+            Defect.EVENT_APPLIED_TWICE, "P1: .*",
+            Defect.MISSING_REMOVE, "P[12]: .*");
+
+    private record Failure(long seed, Throwable cause) {}
+
+    @Test
+    void keepsPromisesUnderRandomFaults() {
+        List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> runSeed(seed, Defect.NONE))
+                .flatMap(Optional::stream)
+                .toList();
+
+        if (!failures.isEmpty()) {
+            List<Long> seeds = failures.stream().map(Failure::seed).limit(20).toList();
+            throw new AssertionError(
+                    "%d seeds failed, among them %s. Reproduce with -Dsimulation.firstSeed=%d -Dsimulation.seedCount=1."
+                            .formatted(failures.size(), seeds, seeds.get(0)),
+                    failures.get(0).cause());
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    void findsIntroducedDefect(Defect defect) {
+        Optional<Failure> failure = LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
+                .mapToObj(seed -> runSeed(seed, defect))
+                .flatMap(Optional::stream)
+                .findFirst();
+
+        assertThat(failure).isPresent();
+        assertThat(failure.orElseThrow().cause())
+                .isInstanceOf(PromiseChecker.Violation.class)
+                .hasMessageMatching(VIOLATED_PROMISES.get(defect));
+    }
+
+    @Test
+    void producesSameLogForSameSeed() {
+        assertThat(computeFinalHead(7)).isEqualTo(computeFinalHead(7)).isNotEqualTo(computeFinalHead(8));
+    }
+
+    private static StreamHead computeFinalHead(long seed) {
+        return new RandomScenario(seed, Defect.NONE)
+                .runScenario()
+                .streams
+                .get(0)
+                .getState()
+                .head();
+    }
+
+    private static Optional<Failure> runSeed(long seed, Defect defect) {
+        return Optional.ofNullable(catchThrowable(new RandomScenario(seed, defect)::runScenario))
+                .map(cause -> new Failure(seed, cause));
+    }
+}

@@ -1,0 +1,98 @@
+package io.sentinelsync.replicator.simulation;
+
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.sentinel.Stamp;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** The streams of one rule set and two sentinel writers, on a model source, in virtual time. */
+final class Simulation {
+    static final String RULE_SET = "default";
+    static final ReplicatorSettings SETTINGS = ReplicatorSettings.createDefault(Path.of("unused"), "database");
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(30);
+
+    final EventLoop loop;
+    final Defect defect;
+    final ModelSource source;
+    final ModelMetadata metadata;
+    final List<ModelSentinelWriter> writers = new ArrayList<>();
+    final List<ModelStream> streams = new ArrayList<>();
+
+    /** Small enough that a snapshot takes many chunks and entries. */
+    ResourceLimits limits = new ResourceLimits(1000, 4000, 2);
+
+    Duration chunkDelay = Duration.ZERO;
+    double messageFaultProbability;
+    long floorCheckpointId;
+
+    Simulation(long seed, Defect defect) {
+        this.defect = defect;
+        loop = new EventLoop(seed);
+        source = new ModelSource(loop);
+        metadata = new ModelMetadata(loop);
+        writers.add(new ModelSentinelWriter(this));
+        writers.add(new ModelSentinelWriter(this));
+    }
+
+    ModelStream addStream(int ownerMask) {
+        var stream = new ModelStream(this, ownerMask);
+        streams.add(stream);
+        stream.electLeader();
+        return stream;
+    }
+
+    boolean drawMessageFault() {
+        return loop.drawChance(messageFaultProbability);
+    }
+
+    /** A faulty message is lost, or reaches the second writer, which then bumps at the same time as the first. */
+    void sendStamp(Stamp stamp) {
+        if (!drawMessageFault()) {
+            ModelSentinelWriter writer = writers.get(drawMessageFault() ? 1 : 0);
+            loop.sendMessage(() -> writer.submitStamp(stamp));
+        }
+    }
+
+    /** Renames {@code collection} over {@code target}, or drops it if {@code target} is null, with no event. */
+    void moveCollectionSilently(String collection, String target) {
+        source.moveCollection(collection, target, false);
+        for (ModelStream stream : streams) {
+            stream.checker.exemptCollection(collection);
+            stream.checker.exemptCollection(target);
+        }
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        if (!loop.runUntil(condition, TIMEOUT)) {
+            throw new PromiseChecker.Violation("Liveness: " + describeStreams());
+        }
+    }
+
+    /** Runs until every stream has answered every request, a new one included, and equals the source. */
+    void awaitConvergence() {
+        streams.forEach(ModelStream::requestCheckpoint);
+        long deadlineNanos = loop.getNanos() + TIMEOUT.toNanos();
+        while (!streams.stream().allMatch(stream -> stream.checker.hasConverged())) {
+            if (loop.getNanos() > deadlineNanos) {
+                throw new PromiseChecker.Violation("Liveness: " + describeStreams());
+            }
+            loop.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    private String describeStreams() {
+        return streams.stream()
+                .map(stream -> "%s %s %s"
+                        .formatted(
+                                stream.getProgress(),
+                                stream.getLeader().protocol.getHealth(loop.getNanos()),
+                                stream.getScanPlan()))
+                .collect(Collectors.joining("\n"));
+    }
+}
