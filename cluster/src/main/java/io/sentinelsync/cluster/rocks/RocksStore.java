@@ -224,7 +224,11 @@ public final class RocksStore implements RocksReader, AutoCloseable {
 
     ServiceException translateFailure(RocksDBException failure) {
         Status status = failure.getStatus();
-        boolean corrupted = status != null && status.getCode() == Status.Code.Corruption;
+        // The Java binding has no subcode for a missing file, so only the text of ENOENT identifies one.
+        boolean corrupted = status != null
+                && (status.getCode() == Status.Code.Corruption
+                        || (status.getCode() == Status.Code.IOError
+                                && String.valueOf(status.getState()).contains("No such file or directory")));
         RocksError code = corrupted ? RocksError.DATABASE_CORRUPTED : RocksError.DATABASE_FAILED;
         return new ServiceException(
                 closed.get() ? RocksError.DATABASE_CLOSED : code,

@@ -1,0 +1,19 @@
+package io.sentinelsync.storage;
+
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The state of one storage node.
+ *
+ * @param mapVersion the version of the partition map that the node has received
+ */
+public record NodeStatistics(NodeId nodeId, long mapVersion, List<ReplicaStatistics> replicas) {
+    public Optional<ReplicaStatistics> findReplica(StreamId streamId) {
+        return replicas.stream()
+                .filter(replica -> replica.streamId().equals(streamId))
+                .findFirst();
+    }
+}

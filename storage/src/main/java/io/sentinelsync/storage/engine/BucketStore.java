@@ -1,0 +1,352 @@
+package io.sentinelsync.storage.engine;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.rocks.RocksBatch;
+import io.sentinelsync.cluster.rocks.RocksFamily;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.cluster.rocks.RocksSnapshot;
+import io.sentinelsync.cluster.rocks.RocksStore;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.Operation;
+import io.sentinelsync.core.StreamHead;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Some partitions of one stream, at one log position. Thread-safe and blocking. After a crash it reopens at the
+ * position of its last flush.
+ */
+public final class BucketStore implements AutoCloseable {
+    private static final StateRecord<StreamHead> HEAD = new StateRecord<>("head", StreamHead.CODEC);
+    private static final StateRecord<PartitionState> PARTITIONS =
+            new StateRecord<>("partitions", new Codec<>(PartitionState::writeTo, PartitionState::readFrom));
+
+    private final RocksStore database;
+    private final EngineLimits limits;
+
+    /** Orders appends against rewrites of bucket heads. Fair, so that compaction cannot starve the feed. */
+    private final ReentrantLock writeLock = new ReentrantLock(true);
+
+    private volatile StreamHead head;
+    private volatile PartitionState partitions;
+
+    /** Opens or creates a store, and discards an import that a crash interrupted. */
+    public static BucketStore open(RocksResources resources, Path directory, EngineLimits limits) {
+        RocksStore database = RocksStore.open(resources, directory, Families.PARTITIONED);
+        try {
+            var store = new BucketStore(database, limits);
+            store.abortImport();
+            return store;
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    BucketStore(RocksStore database, EngineLimits limits) {
+        this.database = database;
+        this.limits = limits;
+        head = HEAD.readValue(database).orElse(StreamHead.INITIAL);
+        partitions = PARTITIONS.readValue(database).orElse(PartitionState.EMPTY);
+    }
+
+    /** Returns the head of the last applied entry. */
+    public StreamHead getHead() {
+        return head;
+    }
+
+    public PartitionState getPartitions() {
+        return partitions;
+    }
+
+    /** Applies the entry that follows {@link #getHead}, atomically with its position. */
+    public void applyEntry(FeedEntry entry) {
+        Map<String, List<Operation>> operationsByBucket =
+                Maps.newHashMapWithExpectedSize(entry.operations().size());
+        for (Operation operation : entry.operations()) {
+            operationsByBucket
+                    .computeIfAbsent(operation.bucket(), bucket -> new ArrayList<>(2))
+                    .add(operation);
+        }
+        writeLocked(batch -> {
+            checkEntryOrder(entry);
+            List<BucketKeys> sampledBuckets = new ArrayList<>();
+            operationsByBucket.forEach((bucket, operations) -> {
+                var keys = new BucketKeys(bucket);
+                if (appendOperations(batch, keys, operations) && partitions.isComplete(keys.getPartition())) {
+                    sampledBuckets.add(keys);
+                }
+            });
+            HEAD.writeValue(batch, entry.head());
+            batch.commit();
+            head = entry.head();
+            sampledBuckets.forEach(keys -> sealLongTail(batch, keys));
+        });
+    }
+
+    /** Opens a consistent view that includes the entry of any head that {@link #getHead} has returned. */
+    public StoreSnapshot openSnapshot() {
+        while (true) {
+            PartitionState state = partitions;
+            RocksSnapshot snapshot = database.openSnapshot();
+            if (state.getGeneration() == partitions.getGeneration()) {
+                return new StoreSnapshot(snapshot, state, limits);
+            }
+            snapshot.close();
+        }
+    }
+
+    /** Makes an empty store hold {@code newPartitions} at the start of the log. */
+    public void initializePartitions(BitSet newPartitions) {
+        writeLocked(batch -> {
+            checkState(
+                    partitions.getSubscribed().isEmpty() && head.equals(StreamHead.INITIAL),
+                    "The store is in use at head=%s",
+                    head);
+            commitPartitions(batch, partitions.withComplete(newPartitions));
+        });
+    }
+
+    /** Deletes complete partitions. */
+    public void dropPartitions(BitSet dropped) {
+        writeLocked(batch -> {
+            BitSet remaining = partitions.getComplete();
+            remaining.andNot(dropped);
+            deletePartitions(batch, dropped);
+            commitPartitions(batch, partitions.withComplete(remaining));
+        });
+    }
+
+    /** Opens a snapshot of up to {@code maxPartitionCount} of the {@code requested} partitions that are complete. */
+    public PartitionExport openExport(BitSet requested, int maxPartitionCount) {
+        writeLock.lock();
+        try {
+            var exported = new BitSet();
+            requested.stream()
+                    .filter(partitions::isComplete)
+                    .limit(maxPartitionCount)
+                    .forEach(exported::set);
+            return new PartitionExport(database.openSnapshot(), head, exported);
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /**
+     * Starts to import a peer's export. From now on the feed must include {@code imported}, so that the duration of the
+     * copy does not depend on log retention. An empty store adopts {@code exportHead}; any other must not be past it.
+     */
+    public void beginImport(BitSet imported, StreamHead exportHead) {
+        writeLocked(batch -> {
+            BitSet subscribed = partitions.getSubscribed();
+            checkState(
+                    partitions.getImporting().isEmpty() && !subscribed.intersects(imported),
+                    "Cannot import partitions=%s beside partitions=%s",
+                    imported,
+                    subscribed);
+            checkState(
+                    head.position().index() <= exportHead.position().index(),
+                    "head=%s is past exportHead=%s",
+                    head,
+                    exportHead);
+            if (subscribed.isEmpty()) {
+                HEAD.writeValue(batch, exportHead);
+                head = exportHead;
+            }
+            commitPartitions(batch, partitions.withImport(imported, exportHead.lastOpId()));
+        });
+    }
+
+    /** Writes a result of {@link PartitionExport#readChunk}. Each chunk must be imported exactly once. */
+    public void importChunk(Bytes chunk) {
+        writeLocked(batch -> {
+            PartitionExport.writeChunk(chunk, database, batch);
+            batch.commit();
+        });
+    }
+
+    /** Makes the imported partitions complete. Requires every chunk, and the feed to have reached the export's head. */
+    public void finishImport() {
+        writeLocked(batch -> {
+            checkState(
+                    head.lastOpId() >= partitions.getImportOpId(),
+                    "head=%s is below importOpId=%s",
+                    head,
+                    partitions.getImportOpId());
+            commitPartitions(
+                    batch, partitions.withComplete(partitions.getSubscribed()).withImport(new BitSet(), 0));
+        });
+    }
+
+    /** Deletes the partitions of an unfinished import, if there is one. */
+    public void abortImport() {
+        writeLocked(batch -> {
+            if (!partitions.getImporting().isEmpty()) {
+                deletePartitions(batch, partitions.getImporting());
+                commitPartitions(batch, partitions.withImport(new BitSet(), 0));
+            }
+        });
+    }
+
+    public <T> Optional<T> readState(StateRecord<T> stateRecord) {
+        return stateRecord.readValue(database);
+    }
+
+    public <T> void writeState(StateRecord<T> stateRecord, T value) {
+        writeLocked(batch -> {
+            stateRecord.writeValue(batch, value);
+            batch.commit();
+        });
+    }
+
+    /** Makes the applied entries durable, and returns a log index through which they are. */
+    public long flush() {
+        long index = head.position().index();
+        database.flush();
+        return index;
+    }
+
+    /** Reads all files, and fails with DATABASE_CORRUPTED if one is damaged. */
+    public void verifyChecksums() {
+        database.verifyChecksums();
+    }
+
+    /** Rewrites all files, which frees the space of dropped partitions. */
+    public void reclaimDiskSpace() {
+        Families.PARTITIONED.forEach(database::compactFamily);
+    }
+
+    public long getDiskBytes() {
+        return database.getDiskBytes();
+    }
+
+    /** Returns the part of {@link #getDiskBytes} that history chunks take. */
+    public long getResumeDataBytes() {
+        return database.getDiskBytes(Families.HISTORY);
+    }
+
+    /** Does not flush. Waits for open snapshots and exports. */
+    @Override
+    public void close() {
+        database.close();
+    }
+
+    RocksStore getDatabase() {
+        return database;
+    }
+
+    EngineLimits getLimits() {
+        return limits;
+    }
+
+    /**
+     * Runs and commits {@code body}, and returns its result. Returns false without running it if the bucket's partition
+     * is not complete or the partitions have changed since {@code generation}.
+     */
+    boolean updateBucket(BucketKeys keys, long generation, Predicate<BucketTransaction> body) {
+        writeLock.lock();
+        try (RocksBatch batch = database.createBatch()) {
+            if (partitions.getGeneration() != generation || !partitions.isComplete(keys.getPartition())) {
+                return false;
+            }
+            var transaction = new BucketTransaction(database, batch, keys, limits);
+            boolean result = body.test(transaction);
+            transaction.commit();
+            return result;
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    private void checkEntryOrder(FeedEntry entry) {
+        checkState(
+                entry.head().position().index() >= head.position().index(),
+                "entry head=%s precedes head=%s",
+                entry.head(),
+                head);
+        long previousOpId = head.lastOpId();
+        for (Operation operation : entry.operations()) {
+            checkState(
+                    operation.opId() > previousOpId,
+                    "opId=%s is not above previousOpId=%s",
+                    operation.opId(),
+                    previousOpId);
+            previousOpId = operation.opId();
+        }
+        checkState(
+                previousOpId <= entry.head().lastOpId(),
+                "opId=%s exceeds the entry's lastOpId=%s",
+                previousOpId,
+                entry.head().lastOpId());
+    }
+
+    /**
+     * Returns whether an operation was sampled for a check of the tail length. Sampling bounds the tail without a read
+     * per operation or a counter per bucket.
+     */
+    private boolean appendOperations(RocksBatch batch, BucketKeys keys, List<Operation> operations) {
+        PartitionState state = partitions;
+        var tailRecords = new BinaryWriter(IndexEntry.ENCODED_BYTES * operations.size());
+        boolean sampled = false;
+        for (Operation operation : operations) {
+            if (state.acceptsOperation(keys.getPartition(), operation.opId())) {
+                IndexEntry entry = IndexEntry.fromOperation(operation);
+                BucketHead.writeTailRecord(entry, tailRecords);
+                byte[] payloadKey = keys.getPayloadKey(entry.opId());
+                if (!entry.isRemove()) {
+                    batch.put(Families.PAYLOADS, payloadKey, BucketView.encodePayload(operation));
+                }
+                sampled |= Bytes.wrap(payloadKey).computeHash() % (limits.tailEntryCount() / 2) == 0;
+            }
+        }
+        if (tailRecords.size() > 0) {
+            batch.merge(Families.HEADS, keys.getHeadKey(), tailRecords.toArray());
+        }
+        return sampled;
+    }
+
+    private void sealLongTail(RocksBatch batch, BucketKeys keys) {
+        var transaction = new BucketTransaction(database, batch, keys, limits);
+        if (transaction.getHead().tail.size() >= limits.tailEntryCount()) {
+            transaction.sealTail(Long.MAX_VALUE);
+            transaction.commit();
+        }
+    }
+
+    private static void deletePartitions(RocksBatch batch, BitSet deleted) {
+        deleted.stream().forEach(partition -> {
+            for (RocksFamily family : Families.PARTITIONED) {
+                batch.deleteRange(
+                        family, BucketKeys.getPartitionKey(partition), BucketKeys.getPartitionKey(partition + 1));
+            }
+        });
+    }
+
+    /** Publishes {@code state} before the commit, so that no snapshot lists a partition whose keys are deleted. */
+    private void commitPartitions(RocksBatch batch, PartitionState state) {
+        partitions = state;
+        PARTITIONS.writeValue(batch, state);
+        batch.commit();
+    }
+
+    private void writeLocked(Consumer<RocksBatch> body) {
+        writeLock.lock();
+        try (RocksBatch batch = database.createBatch()) {
+            body.accept(batch);
+        } finally {
+            writeLock.unlock();
+        }
+    }
+}

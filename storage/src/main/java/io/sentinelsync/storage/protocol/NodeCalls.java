@@ -1,0 +1,48 @@
+package io.sentinelsync.storage.protocol;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.storage.NodeStatistics;
+import io.sentinelsync.storage.StorageError;
+import io.sentinelsync.storage.placement.CopyInventory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Calls storage nodes by ID. */
+public final class NodeCalls {
+    private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(2);
+
+    private NodeCalls() {}
+
+    public static <Q, R> CompletableFuture<R> callNode(
+            Rpc rpc, MetadataSnapshot metadata, NodeId nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        return metadata.get(NodeRecord.TABLE.getKey(nodeId))
+                .map(node -> rpc.call(node.address(), method, request, timeout))
+                .orElseGet(() -> CompletableFuture.failedFuture(new ServiceException(
+                        StorageError.REPLICA_UNAVAILABLE, "node=%s is not in the cluster.".formatted(nodeId))));
+    }
+
+    /** Asks every live storage node for its statistics. Never fails: a node that does not answer is left out. */
+    public static CompletableFuture<CopyInventory> collectInventory(ClusterContext context, MetadataSnapshot metadata) {
+        Map<NodeId, NodeStatistics> statistics = new ConcurrentHashMap<>();
+        CompletableFuture<?>[] calls = metadata.list(NodeRecord.TABLE).stream()
+                .filter(node ->
+                        node.hasRole(Role.STORAGE) && context.getLiveness().isAlive(node.id()))
+                .map(node -> context.getRpc()
+                        .call(node.address(), StorageMethods.GET_STATISTICS, true, STATISTICS_TIMEOUT)
+                        .thenAccept(answer -> statistics.put(answer.nodeId(), answer)))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(calls)
+                .handle((ignored, failure) ->
+                        new CopyInventory(metadata, new TreeMap<>(statistics), context.getLiveness()));
+    }
+}

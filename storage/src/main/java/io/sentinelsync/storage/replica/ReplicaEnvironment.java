@@ -1,0 +1,56 @@
+package io.sentinelsync.storage.replica;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.micrometer.core.instrument.Counter;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.feed.Feeds;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.storage.StorageSettings;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+
+/** What the replicas of one node share. */
+public final class ReplicaEnvironment implements AutoCloseable {
+    private static final int COMPACTION_THREAD_COUNT = 2;
+
+    final ClusterContext cluster;
+    final Feeds feeds;
+    final RocksResources resources;
+    final StorageSettings settings;
+    final CopySource copySource;
+    final RateLimiter importLimiter;
+    final Counter appliedOperations;
+    final Counter copiedBytes;
+
+    /** Runs flushes, copies and scrubs. Each replica has at most one task of each kind. */
+    final ExecutorService backgroundExecutor = Executors.newCachedThreadPool(createThreadFactory("background"));
+
+    final ExecutorService compactionExecutor =
+            Executors.newFixedThreadPool(COMPACTION_THREAD_COUNT, createThreadFactory("compaction"));
+
+    public ReplicaEnvironment(ClusterContext cluster, Feeds feeds, RocksResources resources, StorageSettings settings) {
+        this.cluster = cluster;
+        this.feeds = feeds;
+        this.resources = resources;
+        this.settings = settings;
+        copySource = new CopySource(settings.copyBytesPerSecond());
+        importLimiter = RateLimiter.create((double) settings.copyBytesPerSecond());
+        appliedOperations = cluster.getMeterRegistry().counter("sentinelsync.storage.applied.operations");
+        copiedBytes = cluster.getMeterRegistry().counter("sentinelsync.storage.copied.bytes");
+    }
+
+    public static ThreadFactory createThreadFactory(String purpose) {
+        return new ThreadFactoryBuilder()
+                .setNameFormat("storage-" + purpose + "-%d")
+                .setDaemon(true)
+                .build();
+    }
+
+    @Override
+    public void close() {
+        backgroundExecutor.shutdownNow();
+        compactionExecutor.shutdownNow();
+    }
+}

@@ -1,0 +1,94 @@
+package io.sentinelsync.storage;
+
+import io.sentinelsync.cluster.feed.BucketFeed;
+import io.sentinelsync.cluster.feed.BucketListener;
+import io.sentinelsync.cluster.feed.FeedError;
+import io.sentinelsync.cluster.feed.Feeds;
+import io.sentinelsync.cluster.feed.PartitionFeed;
+import io.sentinelsync.cluster.feed.PartitionListener;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.Operation;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamId;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/** Serves partition feeds from a {@link ModelStream} whose prefix can be purged. */
+final class FakeFeeds implements Feeds {
+    private static final Executor POLLER = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
+
+    private final ModelStream model;
+    private final AtomicLong purgedIndex;
+    private volatile long flushedIndex;
+
+    FakeFeeds(ModelStream model, AtomicLong purgedIndex) {
+        this.model = model;
+        this.purgedIndex = purgedIndex;
+    }
+
+    long getFlushedIndex() {
+        return flushedIndex;
+    }
+
+    @Override
+    public CompletableFuture<StreamHead> readLatestHead(StreamId streamId) {
+        return CompletableFuture.completedFuture(model.getHead());
+    }
+
+    @Override
+    public PartitionFeed subscribePartitions(
+            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
+        var closed = new AtomicBoolean();
+        POLLER.execute(() -> deliverBatch(partitions, after.index(), listener, closed));
+        return () -> closed.set(true);
+    }
+
+    @Override
+    public void reportFlushedIndex(StreamId streamId, long index) {
+        flushedIndex = index;
+    }
+
+    @Override
+    public BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
+        throw new UnsupportedOperationException("Storage does not subscribe to buckets");
+    }
+
+    private void deliverBatch(BitSet partitions, long afterIndex, PartitionListener listener, AtomicBoolean closed) {
+        if (closed.get()) {
+            return;
+        }
+        if (afterIndex < purgedIndex.get()) {
+            listener.onFailure(
+                    new ServiceException(FeedError.FEED_PURGED, "index=%d is purged.".formatted(afterIndex)));
+            return;
+        }
+        StreamHead head = model.getHead();
+        long lastIndex = head.position().index();
+        List<Operation> operations = LongStream.range(afterIndex, lastIndex)
+                .mapToObj(index -> model.findEntryAfter(index).orElseThrow())
+                .flatMap(entry -> entry.operations().stream())
+                .filter(operation -> partitions.get(Buckets.getPartition(operation.bucket())))
+                .toList();
+        CompletableFuture<?> applied = lastIndex == afterIndex
+                ? CompletableFuture.completedFuture(true)
+                : listener.onBatch(new FeedEntry(head, operations, List.of()));
+        applied.whenCompleteAsync(
+                (ignored, failure) -> {
+                    if (failure == null) {
+                        deliverBatch(partitions, lastIndex, listener, closed);
+                    } else {
+                        listener.onFailure(ServiceException.from(failure));
+                    }
+                },
+                POLLER);
+    }
+}

@@ -1,0 +1,188 @@
+package io.sentinelsync.storage;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.Liveness;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.raft.RaftHost;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcSettings;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
+/** Storage nodes in one JVM with real RPC and databases, around one model stream and in-memory metadata. */
+final class StorageTestCluster implements AutoCloseable {
+    static final StreamId STREAM_ID = new StreamId(0xabc);
+
+    final ModelStream model = new ModelStream(1);
+    final FakeMetadata metadata = new FakeMetadata();
+    final AtomicLong purgedIndex = new AtomicLong();
+    final List<String> eventCodes = new CopyOnWriteArrayList<>();
+    final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    final FakeFeeds feeds = new FakeFeeds(model, purgedIndex);
+
+    /** Has no storage role, and runs the controller and the clients. */
+    final Context coordinator = new Context(new NodeId("coordinator"));
+
+    final StorageClient client = new StorageClient(coordinator);
+    final StorageAdmin admin;
+    long copyBytesPerSecond = 50_000_000;
+
+    private record Node(Context context, StorageService service, FakeFeeds feeds) {}
+
+    private final Path directory;
+    private final RocksResources resources = new RocksResources(128 << 20);
+    private final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
+    private final PartitionController controller;
+
+    StorageTestCluster(Path directory) {
+        this.directory = directory;
+        metadata.update((snapshot, changes) -> changes.put(
+                StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
+        controller = PartitionController.start(coordinator, feeds, createSettings("coordinator"));
+        admin = new StorageAdmin(coordinator, feeds, createSettings("coordinator"));
+    }
+
+    void startNodes(String... names) {
+        for (String name : names) {
+            startNode(name, model);
+        }
+    }
+
+    /** Starts a node that follows {@code followedLog}. */
+    void startNode(String name, ModelStream followedLog) {
+        var context = new Context(new NodeId(name));
+        var nodeFeeds = new FakeFeeds(followedLog, purgedIndex);
+        nodes.put(
+                context.nodeId,
+                new Node(
+                        context, StorageService.start(context, nodeFeeds, resources, createSettings(name)), nodeFeeds));
+        NodeRecord record = NodeRecord.createActive(context.nodeId, context.rpc.getAddress(), "", Set.of(Role.STORAGE));
+        metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(name), record));
+    }
+
+    void stopNode(String name) {
+        Node node = nodes.remove(new NodeId(name));
+        node.context().rpc.close();
+        node.service().close();
+    }
+
+    void updateNode(String name, UnaryOperator<NodeRecord> update) {
+        MetadataKey<NodeRecord> key = NodeRecord.TABLE.getKey(name);
+        metadata.update((snapshot, changes) ->
+                changes.put(key, update.apply(snapshot.get(key).orElseThrow())));
+    }
+
+    Rpc getRpc(String name) {
+        return nodes.get(new NodeId(name)).context().rpc;
+    }
+
+    Optional<ReplicaStatistics> findReplica(String name) {
+        return nodes.get(new NodeId(name)).service().getStatistics().findReplica(STREAM_ID);
+    }
+
+    Path getDirectory(String name) {
+        return directory.resolve(name);
+    }
+
+    /** Purges what the running nodes have flushed, as the log does once stopped nodes exceed its size cap. */
+    void purgeFlushedEntries() {
+        long flushedIndex = nodes.values().stream()
+                .mapToLong(node -> node.feeds().getFlushedIndex())
+                .min()
+                .orElse(0);
+        purgedIndex.accumulateAndGet(
+                Math.min(flushedIndex, model.getHead().position().index()), Math::max);
+    }
+
+    @Override
+    public void close() {
+        controller.close();
+        nodes.keySet().forEach(nodeId -> stopNode(nodeId.value()));
+        coordinator.rpc.close();
+        resources.close();
+    }
+
+    private StorageSettings createSettings(String name) {
+        return new StorageSettings(
+                getDirectory(name),
+                3,
+                Duration.ofMillis(500),
+                Duration.ofMillis(500),
+                Duration.ofDays(30),
+                copyBytesPerSecond,
+                Duration.ofSeconds(2));
+    }
+
+    final class Context implements ClusterContext {
+        private final NodeId nodeId;
+        private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
+        private final MeterRegistry meters = new SimpleMeterRegistry();
+
+        Context(NodeId nodeId) {
+            this.nodeId = nodeId;
+        }
+
+        @Override
+        public NodeId getNodeId() {
+            return nodeId;
+        }
+
+        @Override
+        public Rpc getRpc() {
+            return rpc;
+        }
+
+        @Override
+        public Metadata getMetadata() {
+            return metadata;
+        }
+
+        @Override
+        public RaftHost getRaftHost() {
+            throw new UnsupportedOperationException("Storage does not use Raft");
+        }
+
+        @Override
+        public Liveness getLiveness() {
+            return nodes::containsKey;
+        }
+
+        @Override
+        public EventLog getEventLog() {
+            return (code, streamId, message) -> eventCodes.add(code.name());
+        }
+
+        @Override
+        public MeterRegistry getMeterRegistry() {
+            return meters;
+        }
+
+        @Override
+        public boolean isCoordinator() {
+            return equals(coordinator);
+        }
+
+        @Override
+        public void reportFatalError(Throwable failure) {
+            fatalErrors.add(failure);
+        }
+    }
+}

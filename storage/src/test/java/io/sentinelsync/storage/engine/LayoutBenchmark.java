@@ -1,0 +1,257 @@
+package io.sentinelsync.storage.engine;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.sentinelsync.cluster.rocks.RocksFamily;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.cluster.rocks.RocksStore;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.Operation;
+import io.sentinelsync.core.RowKey;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamState;
+import io.sentinelsync.storage.BucketPage;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+
+/**
+ * Measures CPU, written bytes and disk of one stream's store under a snapshot and then skewed churn, with flushes and
+ * compaction at the proportions of peak load. Linux only. Arguments: directory, payload layout, rows, operations.
+ */
+public final class LayoutBenchmark {
+    private static final int ROWS_PER_BUCKET = 40;
+    private static final int OPERATIONS_PER_SECOND = 1800;
+    private static final int OPERATIONS_PER_BATCH = 72;
+    private static final int BATCHES_PER_SECOND = OPERATIONS_PER_SECOND / OPERATIONS_PER_BATCH;
+
+    private final Random random = new Random(1);
+    private final byte[] text = generateText();
+    private final BucketStore store;
+    private final int bucketCount;
+
+    /** The size of each row's data; 0 if it is deleted. */
+    private final int[] rowBytes;
+
+    private long lastOpId = 1L << 40;
+    private long logIndex;
+    private CompactionBounds bounds = CompactionBounds.NONE;
+
+    private LayoutBenchmark(BucketStore store, int rowCount) {
+        this.store = store;
+        bucketCount = rowCount / ROWS_PER_BUCKET;
+        rowBytes = new int[bucketCount * ROWS_PER_BUCKET];
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Path directory = Files.createDirectory(Path.of(arguments[0]));
+        List<RocksFamily> families = new ArrayList<>(Families.PARTITIONED);
+        families.add(createPayloadFamily(arguments[1]));
+        try (var resources = new RocksResources(512 << 20);
+                var store = new BucketStore(RocksStore.open(resources, directory, families), EngineLimits.DEFAULT)) {
+            store.initializePartitions(BucketStoreTest.getAllPartitions());
+            var benchmark = new LayoutBenchmark(store, Integer.parseInt(arguments[2]));
+            int operationCount = Integer.parseInt(arguments[3]);
+            measurePhase("snapshot", benchmark.rowBytes.length, benchmark::loadRows);
+            measurePhase("warm-up", operationCount / 3, () -> benchmark.runChurn(operationCount / 3));
+            measurePhase("churn", operationCount, () -> benchmark.runChurn(operationCount));
+            measurePhase("download", benchmark.rowBytes.length, benchmark::downloadBuckets);
+        } finally {
+            RocksStore.deleteDirectory(directory);
+        }
+    }
+
+    /** {@code layout} is "default", or words that name a compaction style and a compression, such as "blob-lz4". */
+    private static RocksFamily createPayloadFamily(String layout) {
+        if (layout.equals("default")) {
+            return Families.PAYLOADS;
+        }
+        CompressionType compression = layout.contains("lz4")
+                ? CompressionType.LZ4_COMPRESSION
+                : layout.contains("zstd") ? CompressionType.ZSTD_COMPRESSION : CompressionType.NO_COMPRESSION;
+        return new RocksFamily(Families.PAYLOADS.name(), Families.PAYLOADS.blockBytes(), options -> {
+            options.setCompressionType(
+                    layout.contains("bottom") || layout.contains("blob")
+                            ? CompressionType.NO_COMPRESSION
+                            : compression);
+            options.setBottommostCompressionType(compression);
+            if (layout.contains("universal")) {
+                options.setCompactionStyle(CompactionStyle.UNIVERSAL)
+                        .setLevel0FileNumCompactionTrigger(10)
+                        .setCompactionOptionsUniversal(
+                                new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(70));
+            } else if (layout.contains("blob")) {
+                options.setEnableBlobFiles(true)
+                        .setBlobCompressionType(compression)
+                        .setEnableBlobGarbageCollection(true)
+                        .setBlobGarbageCollectionAgeCutoff(0.1)
+                        .setBlobFileSize(32 << 20)
+                        .setMaxBytesForLevelBase(8 << 20)
+                        .setTargetFileSizeBase(8 << 20);
+            }
+        });
+    }
+
+    private static void measurePhase(String name, int operationCount, Runnable phase) throws IOException {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        long startCpuNanos = system.getProcessCpuTime();
+        long startThreadNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long startNanos = System.nanoTime();
+        long startBytes = readWrittenBytes();
+        phase.run();
+        System.out.printf(
+                "%s: %.1f us CPU/op (%.1f in the foreground), %d B written/op, %.0f op/s%n",
+                name,
+                (system.getProcessCpuTime() - startCpuNanos) / 1e3 / operationCount,
+                (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startThreadNanos)
+                        / 1e3
+                        / operationCount,
+                (readWrittenBytes() - startBytes) / operationCount,
+                operationCount * 1e9 / (System.nanoTime() - startNanos));
+    }
+
+    private static long readWrittenBytes() throws IOException {
+        return Long.parseLong(
+                Files.readAllLines(Path.of("/proc/self/io")).get(1).substring("wchar: ".length()));
+    }
+
+    private void loadRows() {
+        for (int firstRow = 0; firstRow < rowBytes.length; firstRow += 2000) {
+            // Source order is unrelated to buckets.
+            applyBatch(IntStream.range(firstRow, Math.min(firstRow + 2000, rowBytes.length))
+                    .mapToObj(ordinal ->
+                            createOperation(ordinal % bucketCount * ROWS_PER_BUCKET + ordinal / bucketCount, false))
+                    .toList());
+        }
+        store.flush();
+    }
+
+    private void runChurn(int operationCount) {
+        var compactor = new Compactor(store);
+        Deque<Long> checkpoints = new ArrayDeque<>();
+        var diskRatios = new DoubleSummaryStatistics();
+        long startResumeBytes = store.getResumeDataBytes();
+        long compactionNanos = 0;
+        for (int batch = 1; batch <= operationCount / OPERATIONS_PER_BATCH; batch++) {
+            applyBatch(Stream.generate(this::createRandomOperation)
+                    .limit(OPERATIONS_PER_BATCH)
+                    .toList());
+            checkpoints.add(lastOpId);
+            if (checkpoints.size() > 60 * BATCHES_PER_SECOND) {
+                bounds = new CompactionBounds(checkpoints.remove(), 0);
+            }
+            if (batch % 5 == 0) {
+                compactionNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                compactor.compactBuckets(bounds, Compactor.computeBucketBudget(5 * OPERATIONS_PER_BATCH));
+                compactionNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            }
+            if (batch % (15 * BATCHES_PER_SECOND) == 0) {
+                store.flush();
+                diskRatios.accept((double) (store.getDiskBytes() - store.getResumeDataBytes()) / getLiveBytes());
+            }
+        }
+        System.out.printf(
+                "  disk/live mean %.2f max %.2f, resume data %.1f B/op, bucket compaction %.1f us/op%n",
+                diskRatios.getAverage(),
+                diskRatios.getMax(),
+                (double) (store.getResumeDataBytes() - startResumeBytes) / operationCount,
+                compactionNanos / 1e3 / operationCount);
+    }
+
+    /** Downloads each bucket in random order and checks the total size of the resulting rows. */
+    private void downloadBuckets() {
+        List<Integer> buckets =
+                new ArrayList<>(IntStream.range(0, bucketCount).boxed().toList());
+        Collections.shuffle(buckets, random);
+        long downloadedBytes = 0;
+        long liveBytes = 0;
+        for (int bucket : buckets) {
+            Map<Bytes, Integer> rows = new HashMap<>();
+            BucketPage page = new BucketPage(formatBucket(bucket), List.of(), 0, Bytes.EMPTY, true);
+            while (page.hasMore()) {
+                try (StoreSnapshot snapshot = store.openSnapshot()) {
+                    page = snapshot.readPages(List.of(page.getNextRange()), lastOpId, 1 << 20, bounds)
+                            .get(0)
+                            .orElseThrow();
+                }
+                for (Operation operation : page.operations()) {
+                    downloadedBytes += operation.data().length();
+                    rows.put(operation.rowKey(), operation.data().length());
+                }
+            }
+            liveBytes += rows.values().stream().mapToLong(Integer::longValue).sum();
+        }
+        checkState(liveBytes == getLiveBytes(), "Downloaded liveBytes=%s, expected %s", liveBytes, getLiveBytes());
+        System.out.printf("  download/live %.2f%n", (double) downloadedBytes / liveBytes);
+    }
+
+    /** Buckets follow Zipf(0.6) and the rows of a bucket Zipf(1), both by their continuous approximation. */
+    private Operation createRandomOperation() {
+        int bucket = (int) (bucketCount * Math.pow(random.nextDouble(), 2.5));
+        int row = (int) Math.pow(ROWS_PER_BUCKET + 1, random.nextDouble()) - 1;
+        return createOperation(bucket * ROWS_PER_BUCKET + row, random.nextInt(10) == 0);
+    }
+
+    private Operation createOperation(int row, boolean isRemove) {
+        rowBytes[row] = isRemove ? 0 : (int) (970 * Math.exp(0.5 * random.nextGaussian()));
+        return new Operation(
+                formatBucket(row / ROWS_PER_BUCKET),
+                ++lastOpId,
+                isRemove ? Operation.Kind.REMOVE : Operation.Kind.PUT,
+                random.nextInt(),
+                new RowKey("work_orders", "65f1c2aa" + Long.toHexString(row * 0x9E3779B97F4A7C15L), "").encode(),
+                Bytes.wrap(text, random.nextInt(text.length - rowBytes[row]), rowBytes[row]));
+    }
+
+    private void applyBatch(List<Operation> operations) {
+        long checkpointId = ((lastOpId >> 16) + 12) << 16;
+        logIndex++;
+        store.applyEntry(new FeedEntry(
+                new StreamHead(new LogPosition(logIndex, 0), lastOpId, checkpointId, logIndex, StreamState.STREAMING),
+                operations,
+                List.of()));
+        lastOpId = checkpointId;
+    }
+
+    private long getLiveBytes() {
+        return Arrays.stream(rowBytes).asLongStream().sum();
+    }
+
+    private static String formatBucket(int bucket) {
+        return "work_orders|0[\"tablet-" + bucket + "\"]";
+    }
+
+    /** Returns JSON-like text that LZ4 compresses by about 1.6 and zstd by about 2.3. */
+    private byte[] generateText() {
+        var builder = new StringBuilder();
+        for (int field = 0; builder.length() < 32 << 20; field++) {
+            builder.append("\"measured_value_")
+                    .append(field % 20)
+                    .append("\":\"")
+                    .append(Long.toString(random.nextLong() >>> 1, 36))
+                    .append(Integer.toString(random.nextInt() >>> 1, 36))
+                    .append("\",");
+        }
+        return builder.toString().getBytes(UTF_8);
+    }
+}
