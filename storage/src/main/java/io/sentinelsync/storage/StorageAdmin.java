@@ -1,23 +1,23 @@
 package io.sentinelsync.storage;
 
-import io.sentinelsync.core.ServiceException;
-import java.util.concurrent.TimeUnit;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.placement.ResumeFloor;
 import io.sentinelsync.storage.protocol.NodeCalls;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Operator actions on the cluster's storage, from any node. Thread-safe and non-blocking. */
 public final class StorageAdmin {
     private static final int FLOOR_POLL_COUNT = 100;
-private static final long FLOOR_POLL_MILLIS = 100;
+    private static final long FLOOR_POLL_MILLIS = 100;
 
-private final ClusterContext context;
+    private final ClusterContext context;
     private final Feeds feeds;
     private final int copyCount;
 
@@ -54,17 +54,28 @@ private final ClusterContext context;
                                 changes.put(key, new ResumeFloor(streamId, head.checkpointId()));
                             }
                         })
-                        .thenCompose(metadata -> awaitFloor(streamId, head.checkpointId(), FLOOR_POLL_COUNT))); }
+                        .thenCompose(metadata -> awaitFloor(streamId, head.checkpointId(), FLOOR_POLL_COUNT)));
+    }
 
-private CompletableFuture<Long> awaitFloor(StreamId streamId, long floorOpId, int remainingPollCount) {
-return NodeCalls.collectInventory(context, context.getMetadata().getSnapshot()).thenComposeAsync(inventory -> {
-boolean isPending = inventory.statistics().values().stream().flatMap(node -> node.findReplica(streamId).stream()).anyMatch(replica -> replica.floorOpId() < floorOpId);
-if (isPending && remainingPollCount == 0) {
-throw new ServiceException(StorageError.REPLICA_UNAVAILABLE, "floorOpId=%d of streamId=%s is recorded, but a storage node has not received it yet.".formatted(floorOpId, streamId));
-}
-return isPending ? awaitFloor(streamId, floorOpId, remainingPollCount - 1) : CompletableFuture.completedFuture(floorOpId);
-}, CompletableFuture.delayedExecutor(FLOOR_POLL_MILLIS, TimeUnit.MILLISECONDS));
-}
+    private CompletableFuture<Long> awaitFloor(StreamId streamId, long floorOpId, int remainingPollCount) {
+        return NodeCalls.collectInventory(context, context.getMetadata().getSnapshot())
+                .thenComposeAsync(
+                        inventory -> {
+                            boolean isPending = inventory.statistics().values().stream()
+                                    .flatMap(node -> node.findReplica(streamId).stream())
+                                    .anyMatch(replica -> replica.floorOpId() < floorOpId);
+                            if (isPending && remainingPollCount == 0) {
+                                throw new ServiceException(
+                                        StorageError.REPLICA_UNAVAILABLE,
+                                        "floorOpId=%d of streamId=%s is recorded, but a storage node has not received it yet."
+                                                .formatted(floorOpId, streamId));
+                            }
+                            return isPending
+                                    ? awaitFloor(streamId, floorOpId, remainingPollCount - 1)
+                                    : CompletableFuture.completedFuture(floorOpId);
+                        },
+                        CompletableFuture.delayedExecutor(FLOOR_POLL_MILLIS, TimeUnit.MILLISECONDS));
+    }
 
     private static StorageStatus.Node summarizeNode(NodeStatistics node, PartitionMap map) {
         return new StorageStatus.Node(

@@ -1,6 +1,5 @@
 package io.sentinelsync.storage.engine;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.rocks.RocksBatch;
 import io.sentinelsync.cluster.rocks.RocksCursor;

@@ -1,6 +1,5 @@
 package io.sentinelsync.storage.engine;
 
-import com.google.common.collect.Iterables;
 import io.sentinelsync.cluster.rocks.RocksCursor;
 import io.sentinelsync.cluster.rocks.RocksError;
 import io.sentinelsync.cluster.rocks.RocksReader;
@@ -43,7 +42,9 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
     BucketPosition findPosition(long opId) {
         if (opId >= head.sealed.opId()) {
             List<IndexEntry> entries = head.getTailThrough(opId);
-            return entries.isEmpty() ? head.sealed : entries.get(entries.size() - 1).getPosition();
+            return entries.isEmpty()
+                    ? head.sealed
+                    : entries.get(entries.size() - 1).getPosition();
         }
         try (RocksCursor cursor = keys.openChunkCursor(reader, Families.HISTORY, opId)) {
             BucketPosition position =

@@ -1,6 +1,5 @@
 package io.sentinelsync.storage.engine;
 
-import com.google.common.collect.Iterables;
 import io.sentinelsync.cluster.rocks.RocksCursor;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Operation;
