@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.protocol;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.ResolvedStream;
+import io.sentinelsync.rules.StreamError;
 import io.sentinelsync.rules.SubscriptionReason;
 import java.io.IOException;
 import java.util.List;
@@ -77,6 +78,16 @@ public record CheckpointLine(
         writer.writeName("name").writeString(stream.name());
         writer.writeName("is_default").writeBoolean(stream.isDefault());
         writer.writeName("errors").startArray();
+        for (StreamError error : stream.errors()) {
+            writer.startObject();
+            if (error.subscription().isDefault()) {
+                writer.writeName("subscription").writeString("default");
+            } else {
+                writer.writeName("subscription").writeInt(error.subscription().index());
+            }
+            writer.writeName("message").writeString(error.message());
+            writer.endObject();
+        }
         writer.endArray();
         writer.endObject();
     }

@@ -11,7 +11,6 @@ import io.sentinelsync.rules.ResolvedBucket;
 import io.sentinelsync.rules.ResolvedStream;
 import io.sentinelsync.storage.BucketSummary;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,7 +82,11 @@ final class BucketSelection {
             });
             if (resolution.isComplete()) {
                 cursors = createCursors(session, view, resolution.buckets());
-                streams = resolution.streams();
+                if (!streams.equals(resolution.streams())) {
+                    // Only a full checkpoint line carries the streams and their errors.
+                    announcedStreamId = null;
+                    streams = resolution.streams();
+                }
                 resolvedView = view;
                 resolvedCheckpointId = checkpointId;
                 isResolutionAnnounced = false;
@@ -151,7 +154,7 @@ final class BucketSelection {
             cursor.updateResolution(bucket, resolved);
             created.add(cursor);
         }
-        created.sort(Comparator.comparingInt(BucketCursor::getPriority));
+
         return created;
     }
 

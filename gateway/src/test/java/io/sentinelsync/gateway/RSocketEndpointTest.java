@@ -1,0 +1,158 @@
+package io.sentinelsync.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.gateway.model.ModelCluster;
+import io.sentinelsync.gateway.model.ModelTablet;
+import io.sentinelsync.gateway.protocol.RSocketFrame;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import org.bson.RawBsonDocument;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RSocketEndpointTest {
+    @AutoClose
+    private final GatewayFixture gateway = new GatewayFixture();
+
+    private final BlockingQueue<RSocketFrame> frames = new LinkedBlockingQueue<>();
+    private final ModelTablet tablet = new ModelTablet();
+    private WebSocket socket;
+
+    @BeforeEach
+    void connectSocket() throws Exception {
+        var message = new ByteArrayOutputStream();
+        socket = gateway.httpClient
+                .newWebSocketBuilder()
+                .buildAsync(
+                        URI.create("ws://%s/sync/stream".formatted(gateway.service.getAddress())),
+                        new WebSocket.Listener() {
+                            @Override
+                            public CompletionStage<?> onBinary(WebSocket webSocket, ByteBuffer data, boolean isLast) {
+                                message.writeBytes(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(data)));
+                                if (isLast) {
+                                    frames.add(RSocketFrame.parse(Bytes.wrap(message.toByteArray())));
+                                    message.reset();
+                                }
+                                return WebSocket.Listener.super.onBinary(webSocket, data, isLast);
+                            }
+                        })
+                .get();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"application/json", "application/bson"})
+    void sendsOneLineForEachCredit(String mediaType) throws Exception {
+        gateway.publishDocument("jobs", "1", "ana", "inspect");
+        sendSetup(mediaType, GatewayFixture.createAuthorization("ana"));
+        sendStreamRequest(mediaType, 2);
+        assertThat(receiveLine()).isFalse();
+        assertThat(receiveLine()).isFalse();
+
+        sendFrame(0, RSocketFrame.KEEPALIVE, 0x80, Unpooled.buffer().writeLong(0));
+        assertThat(frames.take().type())
+                .as("the frame after the credit ran out")
+                .isEqualTo(RSocketFrame.KEEPALIVE);
+        sendFrame(1, RSocketFrame.REQUEST_N, 0, Unpooled.buffer().writeInt(1));
+
+        assertThat(receiveLine()).isTrue();
+        assertThat(tablet.getRows()).containsEntry("jobs/1", "inspect");
+    }
+
+    @Test
+    void releasesUnsentLinesOnCancel() throws Exception {
+        sendSetup("application/json", GatewayFixture.createAuthorization("ana"));
+        sendStreamRequest("application/json", 1);
+        receiveLine();
+        assertThat(gateway.service.getStatistics().bufferedBytes()).isPositive();
+
+        sendFrame(1, RSocketFrame.CANCEL, 0, Unpooled.EMPTY_BUFFER);
+
+        await().until(
+                        gateway.service::getStatistics,
+                        statistics -> statistics.connectionCount() == 0 && statistics.bufferedBytes() == 0);
+    }
+
+    @Test
+    void rejectsSetupWithExpiredToken() throws Exception {
+        sendSetup(
+                "application/json",
+                GatewayFixture.createAuthorization("ana", ModelCluster.AUDIENCE, Duration.ofMinutes(-5)));
+
+        var error = new BinaryReader(frames.take().body());
+        assertThat(error.readInt()).isEqualTo(0x003);
+        assertThat(error.readRemaining().toUtf8()).startsWith("[PSYNC_S2103] ");
+    }
+
+    @Test
+    void rejectsStreamRequestWithoutSetup() throws Exception {
+        sendStreamRequest("application/json", 10);
+
+        assertThat(frames.take().type()).isEqualTo(RSocketFrame.ERROR);
+    }
+
+    private boolean receiveLine() throws InterruptedException {
+        return tablet.receiveLine(HttpSyncStream.decodeBson(frames.take().body().toArray()));
+    }
+
+    private void sendSetup(String mediaType, String authorization) {
+        ByteBuf body =
+                Unpooled.buffer().writeShort(1).writeShort(0).writeInt(20_000).writeInt(90_000);
+        for (int index = 0; index < 2; index++) {
+            body.writeByte(mediaType.length()).writeCharSequence(mediaType, UTF_8);
+        }
+        sendFrame(
+                0,
+                RSocketFrame.SETUP,
+                0x100,
+                appendPayload(body, mediaType, "{\"token\":\"%s\"}".formatted(authorization)));
+    }
+
+    private void sendStreamRequest(String mediaType, int credit) {
+        sendFrame(
+                1,
+                RSocketFrame.REQUEST_STREAM,
+                0x100,
+                appendPayload(Unpooled.buffer().writeInt(credit), mediaType, "{\"path\":\"/sync/stream\"}"));
+    }
+
+    private static ByteBuf appendPayload(ByteBuf body, String mediaType, String metadataJson) {
+        Function<String, ByteBuffer> encoder = json -> mediaType.endsWith("bson")
+                ? RawBsonDocument.parse(json).getByteBuffer().asNIO()
+                : UTF_8.encode(json);
+        ByteBuffer metadata = encoder.apply(metadataJson);
+        return body.writeMedium(metadata.remaining())
+                .writeBytes(metadata)
+                .writeBytes(encoder.apply("{\"raw_data\":true,\"buckets\":[],\"parameters\":null}"));
+    }
+
+    private void sendFrame(int streamId, int type, int flags, ByteBuf body) {
+        socket.sendBinary(
+                        Unpooled.buffer()
+                                .writeInt(streamId)
+                                .writeShort((type << 10) | flags)
+                                .writeBytes(body)
+                                .nioBuffer(),
+                        true)
+                .join();
+    }
+}

@@ -1,0 +1,269 @@
+package io.sentinelsync.gateway.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.PlainObject;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.OctetKeyPair;
+import com.nimbusds.jose.jwk.OctetSequenceKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.JWKGenerator;
+import com.nimbusds.jose.jwk.gen.OctetSequenceKeyGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
+import com.sun.net.httpserver.HttpServer;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewaySettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.Signature;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TokenVerifierTest {
+    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    /** Null makes the JWKS server fail. */
+    private volatile @Nullable JWKSet publishedKeys;
+
+    private final AtomicInteger fetchCount = new AtomicInteger();
+    private HttpServer server;
+
+    @BeforeEach
+    void startJwksServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            fetchCount.incrementAndGet();
+            exchange.sendResponseHeaders(publishedKeys == null ? 500 : 200, 0);
+            exchange.getResponseBody()
+                    .write((publishedKeys == null ? "" : publishedKeys.toString(false)).getBytes(UTF_8));
+            exchange.close();
+        });
+        server.start();
+    }
+
+    @AfterEach
+    void stopJwksServer() {
+        server.stop(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HS256", "HS384", "HS512", "RS256", "RS384", "RS512", "ES256", "ES384", "ES512"})
+    void acceptsOnlySignaturesOfTheConfiguredKey(String algorithm) throws Exception {
+        JWK key = generateKey(algorithm, "key-1");
+        TokenVerifier verifier = createVerifier(key);
+
+        assertThat(verifyToken(verifier, signToken(key, Map.of()))).isEqualTo("ana");
+        assertThat(verifyToken(verifier, signToken(generateKey(algorithm, "key-1"), Map.of())))
+                .isEqualTo("TOKEN_SIGNATURE_INVALID");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Ed25519", "Ed448"})
+    void verifiesEdwardsSignatures(String curve) throws Exception {
+        KeyPair pair = KeyPairGenerator.getInstance(curve).generateKeyPair();
+        byte[] encoded = pair.getPublic().getEncoded();
+        TokenVerifier verifier = createVerifier(new OctetKeyPair.Builder(
+                        Curve.parse(curve), Base64URL.encode(Arrays.copyOfRange(encoded, 12, encoded.length)))
+                .build());
+        String header = new JWSHeader(JWSAlgorithm.EdDSA).toBase64URL() + ".";
+        String signingInput = header + createClaims(Map.of()).toBase64URL();
+        Signature signer = Signature.getInstance(curve);
+        signer.initSign(pair.getPrivate());
+        signer.update(signingInput.getBytes(UTF_8));
+        String signature = "." + Base64URL.encode(signer.sign());
+
+        assertThat(verifyToken(verifier, signingInput + signature)).isEqualTo("ana");
+        assertThat(verifyToken(
+                        verifier, header + createClaims(Map.of("sub", "ben")).toBase64URL() + signature))
+                .isEqualTo("TOKEN_SIGNATURE_INVALID");
+    }
+
+    @Test
+    void rejectsUnsignedTokenAndPublicKeyUsedAsHmacSecret() throws Exception {
+        JWK key = generateKey("RS256", "key-1");
+        JWK publicKeyAsSecret = new OctetSequenceKey.Builder(
+                        key.toRSAKey().toPublicKey().getEncoded())
+                .keyID("key-1")
+                .algorithm(JWSAlgorithm.HS256)
+                .build();
+
+        assertThat(verifyToken(createVerifier(key), signToken(publicKeyAsSecret, Map.of())))
+                .isEqualTo("TOKEN_INVALID");
+        assertThat(verifyToken(createVerifier(key), new PlainObject(createClaims(Map.of())).serialize()))
+                .isEqualTo("TOKEN_INVALID");
+    }
+
+    @Test
+    void matchesKeyWithoutIdToAnyTokenButNotTheReverse() throws Exception {
+        JWK named = generateKey("HS256", "key-1");
+        JWK unnamed = new OctetSequenceKey.Builder(named.toOctetSequenceKey())
+                .keyID(null)
+                .build();
+
+        assertThat(verifyToken(createVerifier(unnamed), signToken(named, Map.of())))
+                .isEqualTo("ana");
+        assertThat(verifyToken(createVerifier(named), signToken(unnamed, Map.of())))
+                .isEqualTo("TOKEN_INVALID");
+    }
+
+    @Test
+    void checksClaims() throws Exception {
+        JWK key = generateKey("HS256", "key-1");
+        TokenVerifier verifier = createVerifier(key);
+        long seconds = now.getEpochSecond();
+
+        assertThat(verifyToken(verifier, signToken(key, Map.of("exp", seconds - 59))))
+                .isEqualTo("ana");
+        assertThat(verifyToken(verifier, signToken(key, Map.of("exp", seconds - 61))))
+                .isEqualTo("TOKEN_EXPIRED");
+        assertThat(verifyToken(verifier, signToken(key, Map.of("exp", seconds + 86_400))))
+                .isEqualTo("ana");
+        assertThat(verifyToken(verifier, signToken(key, Map.of("exp", seconds + 86_401))))
+                .isEqualTo("TOKEN_LIFETIME_TOO_LONG");
+        assertThat(verifyToken(verifier, signToken(key, Map.of("iat", seconds + 200_000, "exp", seconds + 200_001))))
+                .isEqualTo("TOKEN_LIFETIME_TOO_LONG");
+        assertThat(verifyToken(verifier, signToken(key, Map.of("nbf", seconds + 61))))
+                .isEqualTo("TOKEN_INVALID");
+        assertThat(verifyToken(verifier, signToken(key, Map.of("parameters", "text"))))
+                .isEqualTo("TOKEN_INVALID");
+        for (String claim : List.of("sub", "aud", "iat", "exp")) {
+            assertThat(verifyToken(verifier, signToken(key, Collections.singletonMap(claim, null))))
+                    .as(claim)
+                    .isEqualTo("TOKEN_INVALID");
+            assertThat(verifyToken(verifier, signToken(key, Map.of(claim, Map.of()))))
+                    .as(claim)
+                    .isEqualTo("TOKEN_INVALID");
+        }
+    }
+
+    @Test
+    void followsKeyRotationWithRateLimitedFetches() throws Exception {
+        JWK oldKey = generateKey("ES256", "old");
+        JWK newKey = generateKey("ES256", "new");
+        publishedKeys = new JWKSet(oldKey);
+        TokenVerifier verifier = createVerifier(null);
+        assertThat(verifyToken(verifier, signToken(oldKey, Map.of()))).isEqualTo("ana");
+
+        publishedKeys = new JWKSet(newKey);
+        assertThat(verifyToken(verifier, signToken(newKey, Map.of()))).isEqualTo("TOKEN_INVALID");
+        now = now.plusSeconds(5);
+
+        assertThat(verifyToken(verifier, signToken(newKey, Map.of()))).isEqualTo("ana");
+        assertThat(verifyToken(verifier, signToken(oldKey, Map.of()))).isEqualTo("TOKEN_INVALID");
+        assertThat(fetchCount).hasValue(2);
+    }
+
+    @Test
+    void keepsKeysForAnHourWhileFetchesFail() throws Exception {
+        JWK key = generateKey("ES256", "key-1");
+        publishedKeys = new JWKSet(key);
+        TokenVerifier verifier = createVerifier(null);
+        publishedKeys = null;
+
+        now = now.plus(Duration.ofMinutes(59));
+        verifier.refreshKeysIfDue();
+        assertThat(fetchCount).hasValue(2);
+        assertThat(verifyToken(verifier, signToken(key, Map.of()))).isEqualTo("ana");
+        now = now.plus(Duration.ofMinutes(2));
+        assertThat(verifyToken(verifier, signToken(key, Map.of()))).isEqualTo("JWKS_UNAVAILABLE");
+    }
+
+    @Test
+    void ignoresSymmetricAndEncryptionKeysFromUrl() throws Exception {
+        List<JWK> keys = List.of(
+                generateKey("HS256", "secret"),
+                new ECKey.Builder(generateKey("ES256", "encryption").toECKey())
+                        .keyUse(KeyUse.ENCRYPTION)
+                        .build());
+        publishedKeys = new JWKSet(keys);
+
+        for (JWK key : keys) {
+            assertThat(verifyToken(createVerifier(null), signToken(key, Map.of())))
+                    .isEqualTo("TOKEN_INVALID");
+        }
+    }
+
+    /** Uses the JWKS server if {@code inlineKey} is null. */
+    private TokenVerifier createVerifier(@Nullable JWK inlineKey) {
+        URI url = URI.create(
+                "http://127.0.0.1:%d/keys".formatted(server.getAddress().getPort()));
+        GatewaySettings settings = GatewaySettings.createDefault(
+                new Address("127.0.0.1", 0),
+                null,
+                "app",
+                inlineKey == null ? List.of() : List.of(inlineKey.toJSONString()),
+                inlineKey == null ? List.of(url) : List.of());
+        return new TokenVerifier(settings, () -> now, Runnable::run, Runnable::run);
+    }
+
+    /** Returns the user ID or the error code. */
+    private static String verifyToken(TokenVerifier verifier, String token) {
+        return verifier.verifyAuthorization("Bearer " + token)
+                .thenApply(AuthenticatedUser::userId)
+                .exceptionally(failure -> ServiceException.from(failure).getCode())
+                .join();
+    }
+
+    private static JWK generateKey(String algorithmName, String keyId) throws JOSEException {
+        JWSAlgorithm algorithm = JWSAlgorithm.parse(algorithmName);
+        JWKGenerator<?> generator = switch (algorithmName.substring(0, 2)) {
+            case "HS" -> new OctetSequenceKeyGenerator(512);
+            case "RS" -> new RSAKeyGenerator(2048);
+            default ->
+                new ECKeyGenerator(Curve.forJWSAlgorithm(algorithm).iterator().next());
+        };
+        return generator.keyID(keyId).algorithm(algorithm).generate();
+    }
+
+    private Payload createClaims(Map<String, ?> overrides) {
+        Map<String, Object> claims = new TreeMap<>(
+                Map.of("sub", "ana", "aud", "app", "iat", now.getEpochSecond(), "exp", now.getEpochSecond() + 600));
+        claims.putAll(overrides);
+        return new Payload(claims);
+    }
+
+    private String signToken(JWK key, Map<String, ?> claimOverrides) throws JOSEException {
+        var token = new JWSObject(
+                new JWSHeader.Builder((JWSAlgorithm) key.getAlgorithm())
+                        .keyID(key.getKeyID())
+                        .build(),
+                createClaims(claimOverrides));
+        token.sign(
+                switch (key.getKeyType().getValue()) {
+                    case "oct" -> new MACSigner(key.toOctetSequenceKey());
+                    case "RSA" -> new RSASSASigner(key.toRSAKey());
+                    default -> new ECDSASigner(key.toECKey());
+                });
+        return token.serialize();
+    }
+}

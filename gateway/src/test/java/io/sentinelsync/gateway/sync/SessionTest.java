@@ -1,0 +1,211 @@
+package io.sentinelsync.gateway.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.model.ModelCluster;
+import io.sentinelsync.gateway.model.ModelSource;
+import io.sentinelsync.gateway.model.ModelStream;
+import io.sentinelsync.gateway.protocol.Encoding;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SessionTest {
+    private final Simulation simulation = new Simulation(1);
+    private final ModelCluster cluster = simulation.cluster;
+    private final ModelSource source = simulation.source;
+    private final ModelStream stream = simulation.firstStream;
+
+    @Test
+    void sendsOneWriteToAffectedTabletsOnlyWithoutReadingStorage() {
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedTablet ben = simulation.connectTablet("ben");
+        int readCount = cluster.getStorageReadCount();
+
+        source.writeDocument("jobs", "1", "ana", "inspect");
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getRows()).containsOnlyKeys("jobs/1");
+        assertThat(ana.receivedWrites).hasSize(2);
+        assertThat(ben.receivedWrites).hasSize(1);
+        assertThat(cluster.getStorageReadCount()).isEqualTo(readCount);
+    }
+
+    @Test
+    void sharesPagesAndLiveLinesOfAGlobalBucket() {
+        for (int index = 0; index < 9; index++) {
+            source.writeDocument("notices", "id" + index, "", "text");
+        }
+        simulation.publishCheckpoint();
+        List<SimulatedTablet> tablets = IntStream.range(0, 300)
+                .mapToObj(index -> new SimulatedTablet(simulation, "user" + index))
+                .toList();
+        tablets.forEach(tablet -> tablet.connectTo(simulation.hubs.get(0)));
+        simulation.deliverMessages();
+        source.writeDocument("notices", "id9", "", "text");
+        simulation.publishCheckpoint();
+
+        assertThat(cluster.countPageReads("notices")).as("reads of three pages").isEqualTo(3);
+        Bytes encoded = Iterables.getLast(tablets.get(0).receivedWrites).get(1).encode(Encoding.NDJSON);
+        assertThat(tablets).allSatisfy(tablet -> {
+            assertThat(tablet.client.getRows()).hasSize(10);
+            assertThat(Iterables.getLast(tablet.receivedWrites).get(1).encode(Encoding.NDJSON))
+                    .isSameAs(encoded);
+        });
+    }
+
+    @Test
+    void appliesCrewChangeInItsOwnCheckpoint() {
+        source.writeDocument("shifts", "north", "crew1", "early");
+        source.writeDocument("shifts", "south", "crew2", "late");
+        source.writeDocument("memberships", "1", "ana", "crew1");
+        simulation.publishCheckpoint();
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        assertThat(ana.client.getRows()).containsOnlyKeys("shifts/north");
+
+        source.writeDocument("memberships", "1", "ana", "crew2");
+
+        assertThat(simulation.publishCheckpoint()).isEqualTo(ana.client.getCheckpointId());
+        assertThat(ana.client.getRows()).containsOnlyKeys("shifts/south");
+    }
+
+    @Test
+    void matchesChecksumWhenOperationsCommitBetweenStorageReadAndLiveDelivery() {
+        source.writeDocument("jobs", "published", "ana", "text");
+        simulation.publishCheckpoint();
+        source.writeDocument("jobs", "unpublished", "ana", "text");
+        stream.consumeEvents(1);
+        simulation.deliverMessages();
+        CompletableFuture<Void> storageGate = cluster.holdStorageReplies();
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        // The lookup is read first, and the data buckets only after it.
+        CompletableFuture<Void> secondGate = cluster.holdStorageReplies();
+        storageGate.complete(null);
+        simulation.deliverMessages();
+
+        source.writeDocument("jobs", "concurrent", "ana", "text");
+        simulation.publishCheckpoint();
+        assertThat(ana.receivedWrites).isEmpty();
+        secondGate.complete(null);
+        simulation.deliverMessages();
+
+        assertThat(ana.client.getRows()).containsOnlyKeys("jobs/published", "jobs/unpublished", "jobs/concurrent");
+    }
+
+    @Test
+    void servesLastCheckpointToNewTabletWhileOperationsAreUnpublished() {
+        source.writeDocument("jobs", "1", "ana", "published");
+        simulation.publishCheckpoint();
+        source.writeDocument("jobs", "1", "ana", "unpublished");
+        source.writeDocument("memberships", "1", "ana", "crew1");
+        stream.consumeEvents(2);
+        simulation.deliverMessages();
+
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        assertThat(ana.client.getRows()).containsEntry("jobs/1", "published");
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getRows()).containsEntry("jobs/1", "unpublished");
+    }
+
+    @Test
+    void answersOnlyAfterTheStreamCommitsTheNonceAndCompletesItOnAnotherGateway() {
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        cluster.bumpSentinel();
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        long expectedId = cluster.bumpSentinel();
+
+        stream.consumeEvents(1);
+        simulation.deliverMessages();
+        assertThat(answer).isNotDone();
+        stream.consumeEvents(1);
+        simulation.deliverMessages();
+
+        assertThat(answer).isCompletedWithValue(expectedId);
+        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+    }
+
+    @Test
+    void failsRequestAfterTimeout() {
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        simulation.advanceTime(19_000);
+        assertThat(answer).isNotDone();
+
+        simulation.advanceTime(2_000);
+
+        assertThatThrownBy(() -> answer.getNow(0L))
+                .matches(failure -> ServiceException.hasCode(failure, GatewayError.CHECKPOINT_REQUEST_TIMEOUT));
+    }
+
+    @Test
+    void servesLastCheckpointDuringResnapshotAndOnlyDifferencesAfterIt() {
+        source.writeDocument("jobs", "unchanged", "ana", "text");
+        long lastCheckpointId = simulation.publishCheckpoint();
+        stream.startResnapshot();
+        source.writeDocument("jobs", "new", "ana", "text");
+        simulation.publishCheckpoint();
+
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        assertThat(ana.client.getCheckpointId()).isEqualTo(lastCheckpointId);
+        assertThat(simulation.requestCheckpoint("ana")).isCompletedExceptionally();
+        stream.finishResnapshot();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getRows()).hasSize(2);
+        assertThat(ana.client.getOperationCount()).isEqualTo(2);
+    }
+
+    @Test
+    void buffersNothingForSlowReaderAndResumesFromCompactedStorage() {
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        ana.setPaused(true);
+        for (int version = 0; version < 10; version++) {
+            source.writeDocument("jobs", "1", "ana", "version " + version);
+            simulation.publishCheckpoint();
+        }
+        stream.compactStorage();
+        assertThat(ana.receivedWrites).hasSize(2);
+
+        ana.setPaused(false);
+        simulation.deliverMessages();
+
+        assertThat(ana.client.getRows()).containsEntry("jobs/1", "version 9");
+    }
+
+    @Test
+    void deliversTransactionLargerThanRetainedMemoryAsOneCheckpoint() {
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        for (int index = 0; index < 20; index++) {
+            source.writeDocument("jobs", "id" + index, "ana", "x".repeat(1 << 20));
+            stream.consumeEvents(1);
+        }
+        simulation.deliverMessages();
+        assertThat(ana.receivedWrites).hasSize(1);
+
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getRows().keySet()).hasSize(20);
+    }
+
+    @Test
+    void sendsOnlyConfirmationsWhileSendBudgetIsExhausted() {
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedTablet ben = simulation.connectTablet("ben");
+        simulation.sendBudget.addBytes(1 << 30);
+        source.writeDocument("notices", "1", "", "text");
+        simulation.requestCheckpoint("ana");
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getRows()).hasSize(1);
+        assertThat(ben.client.getRows()).isEmpty();
+
+        simulation.sendBudget.addBytes(-(1 << 30));
+        simulation.deliverMessages();
+
+        assertThat(ben.client.getRows()).hasSize(1);
+    }
+}
