@@ -2,6 +2,7 @@ package io.sentinelsync.replicator;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.feed.FeedPublisher;
 import io.sentinelsync.cluster.feed.FeedServer;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -19,14 +20,13 @@ import io.sentinelsync.replicator.leader.StreamLeader;
 import io.sentinelsync.replicator.leader.StreamSource;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.LogFeedSource;
+import io.sentinelsync.replicator.log.LogRetention;
 import io.sentinelsync.replicator.log.StreamStateMachine;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -119,9 +119,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     boolean isStorageLagging() {
-        return stateMachine
-                .getRetention()
-                .isStorageLagging(getFlushedIndexes(context.cluster().getLiveness()::isAlive));
+        return stateMachine.getRetention().isStorageLagging(listLogReaders());
     }
 
     @Override
@@ -135,15 +133,15 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     @Override
-    public Collection<Long> getFlushedIndexes() {
-        return getFlushedIndexes(nodeId -> true);
-    }
-
-    private List<Long> getFlushedIndexes(Predicate<NodeId> filter) {
+    public List<LogRetention.LogReader> listLogReaders() {
         Map<NodeId, Long> reported = publisher.getFlushedIndexes();
+        Liveness liveness = context.cluster().getLiveness();
+        // A node with no partitions reports Long.MAX_VALUE, and must not count as a surviving copy.
         return context.cluster().getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
-                .filter(node -> node.hasRole(Role.STORAGE) && filter.test(node.id()))
-                .map(node -> reported.getOrDefault(node.id(), 0L))
+                .filter(node -> node.hasRole(Role.STORAGE))
+                .map(node -> new LogRetention.LogReader(
+                        reported.getOrDefault(node.id(), 0L), liveness.isAlive(node.id()), node.failed()))
+                .filter(reader -> reader.flushedIndex() != Long.MAX_VALUE)
                 .toList();
     }
 

@@ -5,16 +5,27 @@ import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexKeys;
-import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how far a log may be purged, from the indexes that storage nodes have flushed and samples of its size. */
 public final class LogRetention {
     private static final int SAMPLES_PER_CAP = 64;
+
+    /** One fewer than the default number of copies of a partition. */
+    private static final int MAX_DROPPED_READERS = 2;
+
+    /**
+     * A storage node that holds partitions.
+     *
+     * @param flushedIndex its durable log index, or 0 if it has not reported one
+     * @param isFailed whether the cluster has given up waiting for it and replaces its partitions
+     */
+    public record LogReader(long flushedIndex, boolean isAlive, boolean isFailed) {}
 
     private final long maxLogBytes;
 
@@ -57,29 +68,32 @@ public final class LogRetention {
     }
 
     /**
-     * Returns the lowest of {@code flushedIndexes} that retains no more than the cap. If there is none, returns the
-     * highest: entries that no storage node has are never purged, and the disk quota stops the stream instead.
+     * Returns the lowest flushed index, after dropping readers that retain more than the cap. The most advanced reader is
+     * never dropped, and neither are so many that a partition could lose every copy; the disk quota applies instead.
      */
-    synchronized long selectPurgeIndex(Collection<Long> flushedIndexes) {
+    synchronized long selectPurgeIndex(List<LogReader> readers) {
         long purgeIndex = 0;
-        for (long flushedIndex : new TreeSet<>(flushedIndexes)) {
-            purgeIndex = flushedIndex;
-            if (estimateBytesAfter(flushedIndex) <= maxLogBytes) {
+        int droppedCount = 0;
+        for (LogReader reader : readers.stream()
+                .sorted(Comparator.comparingLong(LogReader::flushedIndex))
+                .toList()) {
+            purgeIndex = reader.flushedIndex();
+            if (estimateBytesAfter(purgeIndex) <= maxLogBytes
+                    || (!reader.isFailed() && ++droppedCount > MAX_DROPPED_READERS)) {
                 break;
             }
         }
         return purgeIndex;
     }
 
-    /**
-     * Returns whether several live storage nodes, or the only one, are half the cap behind. Scans then pause, because
-     * dropping several nodes at once could lose every copy of a partition.
-     */
-    public synchronized boolean isStorageLagging(Collection<Long> liveFlushedIndexes) {
-        long laggingCount = liveFlushedIndexes.stream()
-                .filter(index -> estimateBytesAfter(index) > maxLogBytes / 2)
+    /** Returns whether several live readers, or the only one, are half the cap behind. Scans then wait for them. */
+    public synchronized boolean isStorageLagging(List<LogReader> readers) {
+        List<LogReader> liveReaders =
+                readers.stream().filter(LogReader::isAlive).toList();
+        long laggingCount = liveReaders.stream()
+                .filter(reader -> estimateBytesAfter(reader.flushedIndex()) > maxLogBytes / 2)
                 .count();
-        return laggingCount >= 2 || (laggingCount == 1 && liveFlushedIndexes.size() == 1);
+        return laggingCount >= 2 || (laggingCount == 1 && liveReaders.size() == 1);
     }
 
     private long estimateBytesAfter(long index) {

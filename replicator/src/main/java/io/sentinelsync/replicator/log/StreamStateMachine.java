@@ -12,7 +12,6 @@ import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.RocksIndex;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,8 +33,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
         void resetHead(StreamHead head);
 
-        /** Returns the durable log index of every storage node, with 0 for a node that has not reported one. */
-        Collection<Long> getFlushedIndexes();
+        List<LogRetention.LogReader> listLogReaders();
 
         boolean canLead();
 
@@ -106,7 +104,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
                         CompletableFuture.runAsync(index::flush, flushExecutor).thenApply(unused -> appliedIndex);
             }
         }
-        return Math.min(flushedIndex, retention.selectPurgeIndex(owner.getFlushedIndexes()));
+        return Math.min(flushedIndex, retention.selectPurgeIndex(owner.listLogReaders()));
     }
 
     @Override

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -159,6 +161,26 @@ class InterleavingTest extends ScenarioTestBase {
 
         assertResnapshotsOnce(ReplicatorError.RESUME_MISMATCH);
         assertThat(listNewOperations()).containsExactlyInAnyOrder("REMOVE owner0 5", "PUT owner1 5");
+    }
+
+    @Test
+    void discardsChunkThatSawWritesUndoneByRestore() {
+        source.invalidateTokens();
+        awaitResnapshotProgress(1);
+        var backup = new AtomicReference<ModelSource.Commit>();
+        source.beforeChunkRead = () -> {
+            source.beforeChunkRead = () -> {};
+            stream.getLeader().pauseLeader(Duration.ofSeconds(1));
+            source.closeCursors();
+            backup.set(source.getLastCommit());
+            IntStream.range(0, DOCUMENT_COUNT).forEach(id -> source.putDocument(ORDERS, id, SECOND_OWNER, false));
+        };
+        simulation.runUntil(() -> backup.get() != null);
+
+        restoreBackup(backup.get());
+
+        assertResnapshotsOnce(SourceError.RESUME_TOKEN_REJECTED);
+        assertThat(listNewOperations()).isEmpty();
     }
 
     /** Slows the scan so that keepalive entries log its progress before it ends. */

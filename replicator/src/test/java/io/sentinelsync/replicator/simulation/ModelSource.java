@@ -118,6 +118,8 @@ final class ModelSource {
     /** The state from which every scan is served, or null for a recent one. */
     Commit frozenReadState;
 
+    Runnable beforeChunkRead = () -> {};
+
     ModelSource(EventLoop loop) {
         this.loop = loop;
     }
@@ -249,6 +251,7 @@ final class ModelSource {
     }
 
     Chunk readChunk(ChunkRequest request) {
+        beforeChunkRead.run();
         Commit state = selectReadState();
         KeyRange keys = request.keys();
         List<Chunk.ScannedDocument> documents = Stream.ofNullable(state.collections.get(request.collection()))
