@@ -1,10 +1,9 @@
 package io.sentinelsync.simulator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.simulator.query.RawDocuments;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -213,6 +212,6 @@ public final class DocumentGenerator {
     }
 
     private static byte[] encodeHeader(BsonType type, String name) {
-        return ((char) type.getValue() + name + '\0').getBytes(UTF_8);
+        return RawDocuments.encodeHeader(type, name).toArray();
     }
 }

@@ -1,7 +1,6 @@
 package io.sentinelsync.simulator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
@@ -13,7 +12,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -64,18 +62,14 @@ public final class SimulatorControl {
         return Json.decode(sendRequest(nodes, "GET", "/counters", Bytes.EMPTY), SimulatorCounters.class);
     }
 
-    /** Returns the next commits after {@code afterIndex}, a few MB at most, or none after waiting up to 500 ms. */
+    /** Returns the next commits after {@code afterIndex}, a few MB at most, without waiting for new ones. */
+    public CommitPage readCommitPage(long afterIndex) {
+        return CommitPage.decodePage(
+                sendRequest(nodes, "GET", "/commits?after=" + afterIndex, Bytes.EMPTY), afterIndex);
+    }
+
     public List<CommitRecord> readCommits(long afterIndex) {
-        var reader = new BinaryReader(sendRequest(nodes, "GET", "/commits?after=" + afterIndex, Bytes.EMPTY));
-        reader.checkVersion("commit record list", 1);
-        List<CommitRecord> records = new ArrayList<>();
-        while (reader.hasRemaining()) {
-            CommitRecord commit = CommitRecord.readFrom(reader);
-            if (commit.index() > afterIndex) {
-                records.add(commit);
-            }
-        }
-        return records;
+        return readCommitPage(afterIndex).records();
     }
 
     private Bytes sendRequest(List<SimulatorConfig.Node> candidates, String method, String path, Bytes body) {

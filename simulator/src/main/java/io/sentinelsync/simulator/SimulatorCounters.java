@@ -9,10 +9,12 @@ import java.util.Map;
  * @param truncatedIndex the index of the last change that retention removed
  * @param serviceWriteCount write commands of the service, all of which concern the sentinel
  * @param scannedBytesByStream bytes that the service's scans examined, by their {@code comment}
+ * @param tokenErrorCountsByStream how often a change stream was told that its position is expired or invalidated
  */
 public record SimulatorCounters(
         long commitIndex,
         long truncatedIndex,
         long retainedBytes,
         long serviceWriteCount,
-        Map<String, Long> scannedBytesByStream) {}
+        Map<String, Long> scannedBytesByStream,
+        Map<String, Long> tokenErrorCountsByStream) {}

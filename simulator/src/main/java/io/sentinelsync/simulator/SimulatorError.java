@@ -8,5 +8,6 @@ public enum SimulatorError implements ErrorCode {
     SIMULATOR_NOT_PRIMARY,
     /** No primary answered. A write may or may not have been applied. */
     SIMULATOR_UNAVAILABLE,
-    SIMULATOR_STORAGE_FAILED
+    /** The collection of a running scan was dropped or renamed. */
+    SIMULATOR_COLLECTION_DROPPED
 }

@@ -1,0 +1,88 @@
+package io.sentinelsync.simulator.changestream;
+
+import io.sentinelsync.simulator.primary.SourceView;
+import io.sentinelsync.simulator.replica.EventBatch;
+import io.sentinelsync.simulator.replica.PrimaryProtocol;
+import io.sentinelsync.simulator.replica.PrimaryProtocol.LogResponse;
+import io.sentinelsync.simulator.replica.RecentBatches;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** Follows the end of the primary's change log, once for all cursors of a node, while any is read. Thread-safe. */
+public final class EventTail {
+    private static final long CACHE_BYTES = 8 << 20;
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final SourceView view;
+    private final Executor executor;
+    private final RecentBatches<DecodedBatch> cache = new RecentBatches<>(CACHE_BYTES, DecodedBatch::batch);
+
+    /** Opens at the next response of the primary, and is then replaced. */
+    private volatile CountDownLatch progressSignal = new CountDownLatch(1);
+
+    private volatile long receivedIndex;
+    private long lastUseNanos;
+    private boolean isPolling;
+
+    public EventTail(SourceView view, Executor executor) {
+        this.view = view;
+        this.executor = executor;
+    }
+
+    /** Keeps the tail running and returns a latch that opens once it may have more than it has now. */
+    CountDownLatch requestProgress() {
+        CountDownLatch signal = progressSignal;
+        synchronized (this) {
+            lastUseNanos = System.nanoTime();
+            if (!isPolling) {
+                isPolling = true;
+                receivedIndex = view.getHead().commitIndex();
+                pollEvents();
+            }
+        }
+        return signal;
+    }
+
+    /** Returns batches from the one that follows {@code afterIndex}, if any. Blocks if they are not cached. */
+    List<DecodedBatch> readBatches(long afterIndex) {
+        if (afterIndex >= receivedIndex) {
+            return List.of();
+        }
+        DecodedBatch cached = cache.findBatch(afterIndex + 1);
+        if (cached != null) {
+            return List.of(cached);
+        }
+        return view.readLog(PrimaryProtocol.READ_EVENTS, afterIndex).join().batches().stream()
+                .map(DecodedBatch::decodeBatch)
+                .toList();
+    }
+
+    private synchronized void pollEvents() {
+        isPolling = !view.isClosed() && System.nanoTime() - lastUseNanos < IDLE_TIMEOUT_NANOS;
+        if (!isPolling) {
+            return;
+        }
+        view.readLog(PrimaryProtocol.POLL_EVENTS, receivedIndex).whenComplete((response, failure) -> {
+            if (failure == null) {
+                acceptResponse(response);
+                pollEvents();
+            } else {
+                executor.execute(this::pollEvents);
+            }
+        });
+    }
+
+    private void acceptResponse(LogResponse response) {
+        long lastIndex = Math.max(receivedIndex, response.truncatedIndex());
+        for (EventBatch batch : response.batches()) {
+            cache.addBatch(DecodedBatch.decodeBatch(batch));
+            lastIndex = batch.lastIndex();
+        }
+        receivedIndex = lastIndex;
+        CountDownLatch signal = progressSignal;
+        progressSignal = new CountDownLatch(1);
+        signal.countDown();
+    }
+}

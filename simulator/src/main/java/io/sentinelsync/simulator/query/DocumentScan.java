@@ -1,0 +1,99 @@
+package io.sentinelsync.simulator.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Range;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.DocumentKey;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Merges seeded documents with stored changes in key order, and filters them. Later pages see later writes. */
+public final class DocumentScan extends AbstractIterator<Bytes> {
+    private static final int MAX_RANGES_PER_PAGE = 512;
+
+    /** Bounds a page by position, or a short query on a rarely changed collection would read changes far ahead. */
+    private static final int MAX_ORDINALS_PER_PAGE = 4096;
+
+    private final Filter filter;
+    private final ImmutableRangeSet<DocumentKey> ranges;
+    private final @Nullable SeededDocuments seeded;
+    private final Function<List<Range<DocumentKey>>, OverlayPage> pageReader;
+    private final IntConsumer onExamined;
+    private final PeekingIterator<Long> ordinals;
+    private final Deque<OverlayPage.Entry> entries = new ArrayDeque<>();
+    private DocumentKey pageEndKey = DocumentKey.BEFORE_ALL;
+
+    /** {@code onExamined} receives the size of each document before it is filtered, and may throw to end the scan. */
+    public DocumentScan(
+            Filter filter,
+            ImmutableRangeSet<DocumentKey> ranges,
+            @Nullable SeededDocuments seeded,
+            Function<List<Range<DocumentKey>>, OverlayPage> pageReader,
+            IntConsumer onExamined) {
+        this.filter = filter;
+        this.ranges = ranges;
+        this.seeded = seeded;
+        this.pageReader = pageReader;
+        this.onExamined = onExamined;
+        ordinals = Iterators.peekingIterator(
+                seeded == null
+                        ? Collections.<Long>emptyIterator()
+                        : Iterators.concat(ranges.asRanges().stream()
+                                .map(range -> seeded.listOrdinals(range, filter))
+                                .iterator()));
+    }
+
+    @Override
+    protected @Nullable Bytes computeNext() {
+        for (Bytes document = readCandidate(); document != null; document = readCandidate()) {
+            onExamined.accept(document.length());
+            if (document.length() > 0 && filter.matchesDocument(document)) {
+                return document;
+            }
+        }
+        return endOfData();
+    }
+
+    private @Nullable Bytes readCandidate() {
+        DocumentKey seededKey =
+                ordinals.hasNext() ? SeededDocuments.createKey(requireNonNull(ordinals.peek())) : DocumentKey.AFTER_ALL;
+        while (entries.isEmpty() && seededKey.compareTo(pageEndKey) >= 0) {
+            if (pageEndKey.equals(DocumentKey.AFTER_ALL)) {
+                return null;
+            }
+            readPage();
+        }
+        int order =
+                entries.isEmpty() ? -1 : seededKey.compareTo(entries.getFirst().key());
+        if (order < 0) {
+            return requireNonNull(seeded).generateDocument(requireNonNull(ordinals.next()));
+        }
+        if (order == 0) {
+            ordinals.next();
+        }
+        return entries.removeFirst().document();
+    }
+
+    private void readPage() {
+        DocumentKey limitKey = ordinals.hasNext() && ranges.asRanges().size() == 1
+                ? SeededDocuments.createKey(requireNonNull(ordinals.peek()) + MAX_ORDINALS_PER_PAGE)
+                : DocumentKey.AFTER_ALL;
+        List<Range<DocumentKey>> pageRanges =
+                ranges.subRangeSet(Range.closedOpen(pageEndKey, limitKey)).asRanges().stream()
+                        .limit(MAX_RANGES_PER_PAGE)
+                        .toList();
+        OverlayPage page = pageRanges.isEmpty() ? new OverlayPage(List.of(), limitKey) : pageReader.apply(pageRanges);
+        entries.addAll(page.entries());
+        pageEndKey = page.endKey();
+    }
+}

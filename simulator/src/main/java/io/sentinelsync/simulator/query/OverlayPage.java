@@ -1,0 +1,30 @@
+package io.sentinelsync.simulator.query;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.DocumentKey;
+import java.util.List;
+
+/**
+ * The stored changes of a collection in some key ranges. They take precedence over its seeded documents.
+ *
+ * @param endKey the page has every entry of the requested ranges below this key
+ */
+public record OverlayPage(List<Entry> entries, DocumentKey endKey) {
+    /** An empty {@code document} is deleted, or does not match the scan's filter. */
+    public record Entry(DocumentKey key, Bytes document) {}
+
+    public void writeTo(BinaryWriter writer) {
+        writer.writeList(
+                entries,
+                (entry, output) -> output.writeBytes(entry.key().bytes()).writeBytes(entry.document()));
+        endKey.writeTo(writer);
+    }
+
+    public static OverlayPage readFrom(BinaryReader reader) {
+        return new OverlayPage(
+                reader.readList(input -> new Entry(DocumentKey.readFrom(input), input.readBytes())),
+                DocumentKey.readFrom(reader));
+    }
+}

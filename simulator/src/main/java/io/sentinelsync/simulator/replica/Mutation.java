@@ -1,0 +1,75 @@
+package io.sentinelsync.simulator.replica;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.Json;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One command in the Raft log. Every voter executes it, with the same result.
+ *
+ * @param target the namespace, database or counter concerned
+ * @param arguments BSON statements for a driver's command, otherwise JSON values
+ */
+public record Mutation(Kind kind, String target, boolean isFromService, boolean isOrdered, List<Bytes> arguments) {
+    /** Changes nothing. Its commit proves that the primary's state is current. */
+    static final Mutation BARRIER = createInternal(Kind.BARRIER, "");
+
+    /** What a mutation does. The names are stored. */
+    public enum Kind {
+        BARRIER,
+        INSERT,
+        UPDATE,
+        DELETE,
+        FIND_AND_MODIFY,
+        CREATE,
+        DROP,
+        DROP_DATABASE,
+        RENAME,
+        ADD_TO_COUNTER,
+        INJECT_FAULT,
+        CLEAR_FAULTS,
+        SET_BEHAVIOR
+    }
+
+    public static Mutation createInternal(Kind kind, String target, Object... arguments) {
+        return new Mutation(
+                kind,
+                target,
+                false,
+                true,
+                Arrays.stream(arguments).map(Json::encode).toList());
+    }
+
+    <T> T decodeArgument(int index, Class<T> type) {
+        return Json.decode(arguments.get(index), type);
+    }
+
+    int estimateBytes() {
+        int byteCount = 32 + target.length();
+        for (Bytes argument : arguments) {
+            byteCount += argument.length() + Integer.BYTES;
+        }
+        return byteCount;
+    }
+
+    void writeTo(BinaryWriter writer) {
+        writer.writeString(kind.name())
+                .writeString(target)
+                .writeBoolean(isFromService)
+                .writeBoolean(isOrdered)
+                .writeList(arguments, Codec.BYTES.encoder());
+    }
+
+    static Mutation readFrom(BinaryReader reader) {
+        return new Mutation(
+                Kind.valueOf(reader.readString()),
+                reader.readString(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readList(BinaryReader::readBytes));
+    }
+}

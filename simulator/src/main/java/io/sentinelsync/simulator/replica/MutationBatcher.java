@@ -1,0 +1,81 @@
+package io.sentinelsync.simulator.replica;
+
+import com.google.common.collect.Lists;
+import io.sentinelsync.cluster.raft.ReplicatedLog;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.simulator.SimulatorError;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Group commit: mutations that arrive while an entry is in flight share the next entry. Thread-safe. */
+final class MutationBatcher {
+    private static final int TARGET_ENTRY_BYTES = 1 << 20;
+    private static final long MAX_QUEUED_BYTES = 256 << 20;
+
+    private record Pending(Mutation mutation, int byteCount, CompletableFuture<Bytes> reply) {}
+
+    private final ReplicatedLog log;
+    private final Deque<Pending> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private boolean isAppending;
+
+    MutationBatcher(ReplicatedLog log) {
+        this.log = log;
+    }
+
+    /** Completes with the BSON reply once {@code mutation} is durable on a majority and applied here. */
+    CompletableFuture<Bytes> submitMutation(Mutation mutation) {
+        var pending = new Pending(mutation, mutation.estimateBytes(), new CompletableFuture<>());
+        synchronized (this) {
+            if (queuedBytes > MAX_QUEUED_BYTES) {
+                return CompletableFuture.failedFuture(new ServiceException(
+                        SimulatorError.SIMULATOR_UNAVAILABLE,
+                        "The primary has queuedBytes=%d and rejected the write. Retry later.".formatted(queuedBytes)));
+            }
+            queue.add(pending);
+            queuedBytes += pending.byteCount();
+            if (isAppending) {
+                return pending.reply();
+            }
+            isAppending = true;
+        }
+        appendEntry();
+        return pending.reply();
+    }
+
+    private void appendEntry() {
+        List<Pending> batch = new ArrayList<>();
+        int byteCount = 0;
+        synchronized (this) {
+            while (!queue.isEmpty()
+                    && (batch.isEmpty() || byteCount + queue.getFirst().byteCount() <= TARGET_ENTRY_BYTES)) {
+                byteCount += queue.getFirst().byteCount();
+                batch.add(queue.removeFirst());
+            }
+            queuedBytes -= byteCount;
+            if (batch.isEmpty()) {
+                isAppending = false;
+                return;
+            }
+        }
+        Bytes entry =
+                SourceStateMachine.encodeEntry(Lists.transform(batch, Pending::mutation), byteCount, Instant.now());
+        log.append(entry).whenComplete((result, failure) -> {
+            appendEntry();
+            if (failure != null) {
+                batch.forEach(pending -> pending.reply().completeExceptionally(failure));
+                return;
+            }
+            Iterator<Bytes> replies =
+                    new BinaryReader(result).readList(BinaryReader::readBytes).iterator();
+            batch.forEach(pending -> pending.reply().complete(replies.next()));
+        });
+    }
+}

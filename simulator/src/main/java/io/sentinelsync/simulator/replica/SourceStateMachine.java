@@ -1,0 +1,190 @@
+package io.sentinelsync.simulator.replica;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.sentinelsync.cluster.raft.LogStateMachine;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.cluster.rocks.RocksStore;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.simulator.SimulatorConfig;
+import io.sentinelsync.simulator.query.SeededDocuments;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** Applies batches of mutations to a voter's database and publishes the result to readers on other threads. */
+final class SourceStateMachine implements LogStateMachine, AutoCloseable {
+    private static final int ENTRY_FORMAT_VERSION = 1;
+    private static final long ROCKS_MEMORY_BYTES = 1L << 30;
+    private static final long RECENT_BATCH_BYTES = 16 << 20;
+    private static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private final SimulatorConfig config;
+    private final Map<String, SeededDocuments> seededByName;
+    private final Path directory;
+    private final HeadWaiters waiters;
+    private final RocksResources resources = new RocksResources(ROCKS_MEMORY_BYTES);
+    private final RecentBatches<EventBatch> recentBatches = new RecentBatches<>(RECENT_BATCH_BYTES, batch -> batch);
+    private final Executor flushExecutor;
+    private volatile SourceStore store;
+    private volatile LogHead head;
+    private Map<String, Long> counters;
+    private ChangeLogWriter changeLog;
+    private CompletableFuture<Long> runningFlush;
+    private long flushedIndex;
+    private long flushStartNanos = System.nanoTime();
+
+    SourceStateMachine(
+            SimulatorConfig config,
+            Map<String, SeededDocuments> seededByName,
+            Path directory,
+            HeadWaiters waiters,
+            Executor flushExecutor) {
+        this.config = config;
+        this.seededByName = seededByName;
+        this.directory = directory;
+        this.waiters = waiters;
+        this.flushExecutor = flushExecutor;
+        openStore();
+    }
+
+    static Bytes encodeEntry(List<Mutation> mutations, int estimatedBytes, Instant time) {
+        return new BinaryWriter(estimatedBytes + 16)
+                .writeByte(ENTRY_FORMAT_VERSION)
+                .writeLong(ChronoUnit.MICROS.between(Instant.EPOCH, time))
+                .writeList(mutations, Mutation::writeTo)
+                .toBytes();
+    }
+
+    LogHead getHead() {
+        return head;
+    }
+
+    SourceStore getStore() {
+        return store;
+    }
+
+    /** Returns a few MB of the batches after {@code afterIndex}, or none if the first is not in memory. */
+    List<EventBatch> findRecentBatches(long afterIndex) {
+        List<EventBatch> batches = new ArrayList<>();
+        EventBatch batch = recentBatches.findBatch(afterIndex + 1);
+        for (int byteCount = 0;
+                batch != null && byteCount < SourceStore.MAX_PAGE_BYTES;
+                batch = recentBatches.findBatch(batch.lastIndex() + 1)) {
+            batches.add(batch);
+            byteCount += batch.events().length();
+        }
+        return batches;
+    }
+
+    @Override
+    public long getDurableIndex() {
+        return head.entryIndex();
+    }
+
+    /** Returns the list of the mutations' replies. */
+    @Override
+    public Bytes apply(long index, Bytes entry) {
+        var reader = new BinaryReader(entry).checkVersion("simulator log entry", ENTRY_FORMAT_VERSION);
+        var replies = new BinaryWriter();
+        try (var transaction = new Transaction(store, head.state(), counters, reader.readLong())) {
+            changeLog.applyRetention(transaction, head.state().resolveBehavior(config));
+            var executor = new MutationExecutor(
+                    transaction, new Database(transaction, changeLog, seededByName), config.database());
+            replies.writeList(
+                    reader.readList(Mutation::readFrom),
+                    (mutation, writer) -> writer.writeBytes(executor.executeMutation(mutation)));
+            List<EventBatch> batches = changeLog.finishTransaction(transaction);
+            transaction.setCounter(Counters.ENTRY_INDEX, index);
+            transaction.commit();
+            batches.forEach(recentBatches::addBatch);
+            head = createHead(counters, transaction.getState());
+        }
+        waiters.publishHead(head);
+        return replies.toBytes();
+    }
+
+    @Override
+    public long flush() {
+        if (runningFlush.isDone()) {
+            flushedIndex = runningFlush.join();
+            long appliedIndex = head.entryIndex();
+            if (appliedIndex > flushedIndex && System.nanoTime() - flushStartNanos > FLUSH_INTERVAL_NANOS) {
+                flushStartNanos = System.nanoTime();
+                runningFlush = CompletableFuture.runAsync(store.getRocks()::flush, flushExecutor)
+                        .thenApply(done -> appliedIndex);
+            }
+        }
+        return flushedIndex;
+    }
+
+    @Override
+    public long writeSnapshot(Path snapshotDirectory) {
+        store.getRocks().createCheckpoint(snapshotDirectory);
+        return head.entryIndex();
+    }
+
+    @Override
+    public void installSnapshot(Path snapshotDirectory) throws IOException {
+        deleteStore();
+        moveDurably(snapshotDirectory, directory);
+        openStore();
+    }
+
+    @Override
+    public void reset() throws IOException {
+        deleteStore();
+        openStore();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        resources.close();
+    }
+
+    private void openStore() {
+        store = new SourceStore(resources, directory);
+        counters = store.readCounters();
+        head = createHead(counters, requireNonNullElse(store.readState(), SourceState.createInitial(config)));
+        changeLog = new ChangeLogWriter(config, store);
+        flushedIndex = head.entryIndex();
+        runningFlush = CompletableFuture.completedFuture(flushedIndex);
+    }
+
+    /** Renames the directory first, so that a crash cannot leave a part of the database in its place. */
+    private void deleteStore() throws IOException {
+        store.close();
+        Path obsoleteDirectory = directory.resolveSibling("obsolete");
+        RocksStore.deleteDirectory(obsoleteDirectory);
+        moveDurably(directory, obsoleteDirectory);
+        RocksStore.deleteDirectory(obsoleteDirectory);
+    }
+
+    private static void moveDurably(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel parent = FileChannel.open(target.resolveSibling("."))) {
+            parent.force(true);
+        }
+    }
+
+    private static LogHead createHead(Map<String, Long> counters, SourceState state) {
+        return new LogHead(
+                counters.getOrDefault(Counters.ENTRY_INDEX, 0L),
+                counters.getOrDefault(Counters.COMMIT_INDEX, 0L),
+                counters.getOrDefault(Counters.TRUNCATED_INDEX, 0L),
+                state);
+    }
+}

@@ -1,0 +1,158 @@
+package io.sentinelsync.simulator.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Range;
+import com.google.common.primitives.Longs;
+import io.sentinelsync.cluster.rocks.RocksBatch;
+import io.sentinelsync.cluster.rocks.RocksCursor;
+import io.sentinelsync.cluster.rocks.RocksFamily;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.cluster.rocks.RocksStore;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.simulator.CommitPage;
+import io.sentinelsync.simulator.CommitRecord;
+import io.sentinelsync.simulator.query.OverlayPage;
+import io.sentinelsync.source.DocumentKey;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompressionType;
+
+/** The layout of a voter's database, and reads of its committed content. Thread-safe. */
+final class SourceStore implements AutoCloseable {
+    /** Collection ID and document key to the document, or to an empty value if a seeded document was deleted. */
+    static final RocksFamily DOCUMENTS =
+            new RocksFamily("documents", 4096, options -> options.setCompressionType(CompressionType.NO_COMPRESSION));
+
+    /** Last commit index to {@link EventBatch}. Blob files are never rewritten, and vanish once all is truncated. */
+    static final RocksFamily EVENTS = new RocksFamily(
+            "events", 4096, options -> options.setEnableBlobFiles(true).setMinBlobSize(1024));
+
+    /** Last commit index to the {@link CommitRecord}s of one batch. */
+    static final RocksFamily COMMITS = new RocksFamily("commits", 65536, options -> {});
+
+    /** Counter name to value. */
+    static final RocksFamily COUNTERS = new RocksFamily("counters");
+
+    /** Covers every column family; stored with the {@link SourceState}. */
+    private static final int FORMAT_VERSION = 1;
+
+    private static final byte[] STATE_KEY = "state".getBytes(UTF_8);
+    static final int MAX_PAGE_BYTES = 4 << 20;
+
+    private final RocksStore rocks;
+
+    SourceStore(RocksResources resources, Path directory) {
+        rocks = RocksStore.open(resources, directory, List.of(DOCUMENTS, EVENTS, COMMITS, COUNTERS));
+    }
+
+    static byte[] encodeDocumentKey(int collectionId, DocumentKey key) {
+        return new BinaryWriter(Integer.BYTES + key.bytes().length())
+                .writeInt(collectionId)
+                .writeRaw(key.bytes())
+                .toArray();
+    }
+
+    static DocumentKey decodeDocumentKey(Bytes storedKey) {
+        return new DocumentKey(storedKey.slice(Integer.BYTES, storedKey.length() - Integer.BYTES));
+    }
+
+    static void writeState(RocksBatch batch, SourceState state) {
+        batch.put(
+                RocksFamily.DEFAULT,
+                STATE_KEY,
+                new BinaryWriter()
+                        .writeByte(FORMAT_VERSION)
+                        .writeRaw(SourceState.CODEC.encode(state))
+                        .toArray());
+    }
+
+    RocksStore getRocks() {
+        return rocks;
+    }
+
+    @Nullable
+    SourceState readState() {
+        byte[] value = rocks.get(RocksFamily.DEFAULT, STATE_KEY);
+        return value == null
+                ? null
+                : SourceState.CODEC
+                        .decoder()
+                        .apply(new BinaryReader(Bytes.wrap(value)).checkVersion("simulator database", FORMAT_VERSION));
+    }
+
+    Map<String, Long> readCounters() {
+        Map<String, Long> counters = new HashMap<>();
+        try (RocksCursor cursor = rocks.openCursor(COUNTERS, new byte[0], null)) {
+            for (; cursor.isValid(); cursor.next()) {
+                counters.put(new String(cursor.getKey(), UTF_8), Longs.fromByteArray(cursor.getValue()));
+            }
+        }
+        return counters;
+    }
+
+    /** Reads a few MB of the stored documents in the sorted {@code ranges}. */
+    OverlayPage readPage(int collectionId, List<Range<DocumentKey>> ranges) {
+        List<OverlayPage.Entry> entries = new ArrayList<>();
+        int byteCount = 0;
+        for (Range<DocumentKey> range : ranges) {
+            try (RocksCursor cursor = rocks.openCursor(
+                    DOCUMENTS,
+                    encodeDocumentKey(collectionId, range.lowerEndpoint()),
+                    encodeDocumentKey(collectionId, range.upperEndpoint()))) {
+                for (; cursor.isValid(); cursor.next()) {
+                    DocumentKey key = decodeDocumentKey(Bytes.wrap(cursor.getKey()));
+                    if (byteCount >= MAX_PAGE_BYTES) {
+                        return new OverlayPage(entries, key);
+                    }
+                    byte[] document = cursor.getValue();
+                    entries.add(new OverlayPage.Entry(key, Bytes.wrap(document)));
+                    byteCount += key.bytes().length() + document.length;
+                }
+            }
+        }
+        return new OverlayPage(entries, ranges.get(ranges.size() - 1).upperEndpoint());
+    }
+
+    /** Reads a few MB of the retained batches that end after {@code afterIndex}. */
+    List<EventBatch> readEvents(long afterIndex) {
+        List<EventBatch> batches = new ArrayList<>();
+        visitValues(EVENTS, afterIndex, value -> batches.add(EventBatch.readStored(new BinaryReader(value))));
+        return batches;
+    }
+
+    /** Returns the encoded {@link CommitPage} that starts with the batch of the commit after {@code afterIndex}. */
+    Bytes readCommits(long afterIndex) {
+        var records = new BinaryWriter();
+        boolean isComplete = visitValues(COMMITS, afterIndex, records::writeRaw);
+        return new BinaryWriter(records.size() + 2)
+                .writeByte(CommitPage.FORMAT_VERSION)
+                .writeBoolean(isComplete)
+                .writeRaw(records.toBytes())
+                .toBytes();
+    }
+
+    @Override
+    public void close() {
+        rocks.close();
+    }
+
+    /** Returns whether the visit reached the last value. */
+    private boolean visitValues(RocksFamily family, long afterIndex, Consumer<Bytes> visitor) {
+        try (RocksCursor cursor = rocks.openCursor(family, Longs.toByteArray(afterIndex + 1), null)) {
+            for (int byteCount = 0; byteCount < MAX_PAGE_BYTES && cursor.isValid(); cursor.next()) {
+                byte[] value = cursor.getValue();
+                visitor.accept(Bytes.wrap(value));
+                byteCount += value.length;
+            }
+            return !cursor.isValid();
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package io.sentinelsync.simulator.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.simulator.query.BlockingStages;
+import io.sentinelsync.simulator.query.CommandException;
+import io.sentinelsync.simulator.query.DocumentStage;
+import io.sentinelsync.simulator.query.RawDocuments;
+import io.sentinelsync.simulator.query.ServerCode;
+import io.sentinelsync.simulator.query.Stage;
+import io.sentinelsync.simulator.query.Update;
+import io.sentinelsync.simulator.query.Values;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RawBson;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonNull;
+import org.bson.BsonObjectId;
+import org.bson.BsonValue;
+import org.bson.types.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** Executes one write command on one collection. Each statement is atomic, also with {@code multi}. */
+final class WriteExecutor {
+    private final Transaction transaction;
+    private final Database database;
+    private final String namespace;
+    private final BsonArray upsertedIds = new BsonArray();
+    private int statementIndex;
+    private int matchedCount;
+    private int modifiedCount;
+
+    WriteExecutor(Transaction transaction, Database database, String namespace) {
+        this.transaction = transaction;
+        this.database = database;
+        this.namespace = namespace;
+    }
+
+    /** Executes an INSERT, UPDATE or DELETE and returns its reply. */
+    BsonDocument executeStatements(Mutation mutation) {
+        var writeErrors = new BsonArray();
+        for (;
+                statementIndex < mutation.arguments().size() && (writeErrors.isEmpty() || !mutation.isOrdered());
+                statementIndex++) {
+            Bytes statement = mutation.arguments().get(statementIndex);
+            try {
+                if (mutation.kind() == Mutation.Kind.INSERT) {
+                    insertDocument(statement);
+                } else if (mutation.kind() == Mutation.Kind.UPDATE) {
+                    updateDocuments(RawDocuments.decodeDocument(statement));
+                } else {
+                    deleteDocuments(RawDocuments.decodeDocument(statement));
+                }
+            } catch (RuntimeException e) {
+                writeErrors.add(MutationExecutor.requireInputFailure(e).toWriteError(statementIndex));
+            }
+        }
+        var reply = new BsonDocument("n", new BsonInt32(matchedCount));
+        if (mutation.kind() == Mutation.Kind.UPDATE) {
+            reply.put("nModified", new BsonInt32(modifiedCount));
+        }
+        if (!upsertedIds.isEmpty()) {
+            reply.put("upserted", upsertedIds);
+        }
+        if (!writeErrors.isEmpty()) {
+            reply.put("writeErrors", writeErrors);
+        }
+        return reply;
+    }
+
+    BsonDocument findAndModify(BsonDocument command) {
+        BsonDocument query = command.getDocument("query", new BsonDocument());
+        DocumentStage projection =
+                DocumentStage.parse(new Stage("$project", command.getDocument("fields", new BsonDocument())));
+        Iterator<Bytes> matches = findMatches(query, command);
+        Bytes previous = matches.hasNext() ? matches.next() : null;
+        Bytes returned = previous;
+        var outcome = new BsonDocument();
+        if (Values.readFlag(command, "remove")) {
+            if (previous != null) {
+                replaceDocument(previous, null);
+            }
+        } else {
+            var update = new Update(command.get("update"), transaction.getTimeMillis());
+            Bytes next = null;
+            if (previous != null) {
+                next = update.applyTo(previous);
+                replaceDocument(previous, next);
+            } else if (Values.readFlag(command, "upsert")) {
+                next = upsertDocument(query, update);
+                outcome.put("upserted", upsertedIds.get(0).asDocument().get(RawDocuments.ID_FIELD));
+            }
+            outcome.put("updatedExisting", BsonBoolean.valueOf(previous != null));
+            returned = Values.readFlag(command, "new") ? next : previous;
+        }
+        return new BsonDocument("lastErrorObject", outcome.append("n", new BsonInt32(matchedCount)))
+                .append(
+                        "value",
+                        returned == null
+                                ? BsonNull.VALUE
+                                : RawBson.wrapDocument(requireNonNull(projection.applyTo(returned))));
+    }
+
+    private void insertDocument(Bytes given) {
+        Bytes document = RawDocuments.findElement(given, RawDocuments.ID_FIELD) != null
+                ? given
+                : RawDocuments.joinElements(List.of(
+                        RawDocuments.encodeElement(RawDocuments.ID_FIELD, generateId()),
+                        RawDocuments.getElements(given)));
+        DocumentKey key = RawDocuments.readKey(document);
+        if (database.findDocument(namespace, key) != null) {
+            throw ServerCode.DUPLICATE_KEY.createError(
+                    "E11000 duplicate key error collection: %s index: _id_ dup key: %s", namespace, key);
+        }
+        database.writeDocument(namespace, key, null, RawDocuments.checkSize(document));
+        matchedCount++;
+    }
+
+    private void updateDocuments(BsonDocument statement) {
+        BsonDocument query = statement.getDocument("q");
+        var update = new Update(statement.get("u"), transaction.getTimeMillis());
+        List<Bytes> matches = collectMatches(findMatches(query, statement), Values.readFlag(statement, "multi"));
+        if (matches.isEmpty() && Values.readFlag(statement, "upsert")) {
+            upsertDocument(query, update);
+        }
+        List<Bytes> results = collectMatches(Iterators.transform(matches.iterator(), update::applyTo), true);
+        for (int index = 0; index < matches.size(); index++) {
+            replaceDocument(matches.get(index), results.get(index));
+        }
+    }
+
+    private void deleteDocuments(BsonDocument statement) {
+        boolean isMulti = statement.getNumber("limit").intValue() == 0;
+        collectMatches(findMatches(statement.getDocument("q"), statement), isMulti)
+                .forEach(match -> replaceDocument(match, null));
+    }
+
+    private Bytes upsertDocument(BsonDocument query, Update update) {
+        Bytes document = update.createDocument(query, generateId());
+        insertDocument(document);
+        upsertedIds.add(RawDocuments.decodeFields(document, Set.of(RawDocuments.ID_FIELD))
+                .append("index", new BsonInt32(statementIndex)));
+        return document;
+    }
+
+    private void replaceDocument(Bytes previous, @Nullable Bytes next) {
+        if (!previous.equals(next)) {
+            database.writeDocument(namespace, RawDocuments.readKey(previous), previous, next);
+            modifiedCount++;
+        }
+        matchedCount++;
+    }
+
+    private Iterator<Bytes> findMatches(BsonDocument query, BsonDocument options) {
+        CommandException.checkOptionsSupported(options);
+        Iterator<Bytes> matches = database.findDocuments(namespace, query);
+        return options.isDocument("sort")
+                ? BlockingStages.sortDocuments(matches, options.getDocument("sort"), 1)
+                : matches;
+    }
+
+    private static List<Bytes> collectMatches(Iterator<Bytes> documents, boolean isMulti) {
+        List<Bytes> matches = new ArrayList<>(1);
+        long byteCount = 0;
+        while ((isMulti || matches.isEmpty()) && documents.hasNext()) {
+            Bytes document = documents.next();
+            matches.add(document);
+            byteCount += document.length();
+            BlockingStages.checkBufferLimits("write statement", matches.size(), byteCount);
+        }
+        return matches;
+    }
+
+    /** Derives an ID from the commit index, so that every voter generates the same one. */
+    private BsonValue generateId() {
+        return new BsonObjectId(new ObjectId(new BinaryWriter(12)
+                .writeInt((int) (transaction.getTimeMillis() / 1000))
+                .writeLong(transaction.getCounter(Counters.COMMIT_INDEX))
+                .toArray()));
+    }
+}

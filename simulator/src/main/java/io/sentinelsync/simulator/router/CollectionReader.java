@@ -1,0 +1,158 @@
+package io.sentinelsync.simulator.router;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Iterators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.simulator.primary.PrimaryClient;
+import io.sentinelsync.simulator.primary.SourceView;
+import io.sentinelsync.simulator.query.BlockingStages;
+import io.sentinelsync.simulator.query.DocumentScan;
+import io.sentinelsync.simulator.query.Filter;
+import io.sentinelsync.simulator.query.KeyBounds;
+import io.sentinelsync.simulator.query.Namespace;
+import io.sentinelsync.simulator.query.SeededDocuments;
+import io.sentinelsync.simulator.query.ServerCode;
+import io.sentinelsync.simulator.replica.Counters;
+import io.sentinelsync.simulator.replica.LogHead;
+import io.sentinelsync.simulator.replica.PrimaryProtocol;
+import io.sentinelsync.simulator.replica.PrimaryProtocol.PageRequest;
+import io.sentinelsync.simulator.replica.SourceState.StoredCollection;
+import io.sentinelsync.source.DocumentKey;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one collection for one query, including every write acknowledged before it. Seeded documents are generated on
+ * this node; only stored changes come from the primary. Blocking and not thread-safe.
+ */
+final class CollectionReader {
+    private static final long DEFAULT_TIME_LIMIT_MILLIS = 120_000;
+    private static final int DOCUMENTS_PER_TIME_CHECK = 1024;
+
+    private final PrimaryClient primary;
+    private final SourceView view;
+    private final String namespace;
+    private final long entryIndex;
+    private final @Nullable StoredCollection collection;
+    private final @Nullable SeededDocuments seeded;
+    private long timeLimitMillis = DEFAULT_TIME_LIMIT_MILLIS;
+    private @Nullable String meteredStream;
+    private long batchStartNanos;
+    private long examinedCount;
+    private long examinedBytes;
+
+    CollectionReader(
+            PrimaryClient primary, SourceView view, Map<String, SeededDocuments> seededByName, Namespace namespace) {
+        this.primary = primary;
+        this.view = view;
+        this.namespace = namespace.toString();
+        LogHead head = view.readLatestHead().join();
+        entryIndex = head.entryIndex();
+        collection = head.state().collections().get(this.namespace);
+        seeded = collection == null ? null : seededByName.get(collection.seededName());
+    }
+
+    /** Limits the time of each batch, if {@code millis} is positive. */
+    void setTimeLimit(long millis) {
+        timeLimitMillis = millis > 0 ? millis : DEFAULT_TIME_LIMIT_MILLIS;
+    }
+
+    /** Counts the examined bytes for {@code stream} and subjects them to the snapshot read limit. */
+    void setMeteredStream(String stream) {
+        meteredStream = stream;
+    }
+
+    Iterator<Bytes> scanDocuments(BsonDocument query) {
+        Filter filter = Filter.parse(query);
+        return scanRanges(filter, KeyBounds.computeRanges(filter));
+    }
+
+    /** Returns the exact count without a scan. */
+    long readDocumentCount() {
+        if (collection == null) {
+            return 0;
+        }
+        Map<String, Long> counters = primary.callPrimary(PrimaryProtocol.READ_COUNTERS, Bytes.EMPTY)
+                .join()
+                .values();
+        return counters.getOrDefault(Counters.ADDED_DOCUMENTS_PREFIX + collection.id(), 0L)
+                + (seeded == null ? 0 : seeded.getDocumentCount());
+    }
+
+    /** Samples seeded documents by ordinal and the others by a scan. Deleted seeded documents shorten the result. */
+    Iterator<Bytes> sampleDocuments(int sampleSize) {
+        Filter unfiltered = Filter.parse(new BsonDocument());
+        if (seeded == null || seeded.getDocumentCount() <= 2L * sampleSize) {
+            return BlockingStages.sampleDocuments(scanRanges(unfiltered, KeyBounds.ALL_KEYS), sampleSize)
+                    .iterator();
+        }
+        BlockingStages.checkBufferLimits("$sample", sampleSize, 0);
+        List<Bytes> inserted = BlockingStages.sampleDocuments(
+                scanRanges(unfiltered, KeyBounds.ALL_KEYS.difference(ImmutableRangeSet.of(seeded.getKeyRange()))),
+                sampleSize);
+        int insertedCount =
+                (int) Math.round((double) sampleSize * examinedCount / (examinedCount + seeded.getDocumentCount()));
+        Stream<DocumentKey> keys = ThreadLocalRandom.current()
+                .longs(0, seeded.getDocumentCount())
+                .distinct()
+                .limit(sampleSize - (long) insertedCount)
+                .mapToObj(SeededDocuments::createKey);
+        Iterator<Bytes> sample = Iterators.concat(
+                Iterators.limit(inserted.iterator(), insertedCount),
+                scanRanges(unfiltered, KeyBounds.createPoints(keys)));
+        return BlockingStages.sampleDocuments(sample, sampleSize).iterator();
+    }
+
+    /** Restarts the time limit, and waits until the snapshot read limit admits the bytes of this batch. */
+    void finishBatch() {
+        if (meteredStream != null && examinedBytes > 0) {
+            CompletableFuture<Bytes> counted =
+                    primary.addToCounter(Counters.SCANNED_BYTES_PREFIX + meteredStream, examinedBytes);
+            if (view.getBehavior().snapshotReadMbPerSecond() > 0) {
+                Uninterruptibles.sleepUninterruptibly(
+                        primary.callPrimary(PrimaryProtocol.RESERVE_SCAN, examinedBytes)
+                                .join(),
+                        TimeUnit.NANOSECONDS);
+            }
+            counted.join();
+        }
+        examinedCount = 0;
+        examinedBytes = 0;
+    }
+
+    private Iterator<Bytes> scanRanges(Filter filter, ImmutableRangeSet<DocumentKey> ranges) {
+        if (collection == null) {
+            return Collections.emptyIterator();
+        }
+        int collectionId = collection.id();
+        return new DocumentScan(
+                filter,
+                ranges,
+                seeded,
+                pageRanges -> primary.callPrimary(
+                                PrimaryProtocol.READ_PAGE,
+                                new PageRequest(entryIndex, namespace, collectionId, filter.getQuery(), pageRanges))
+                        .join(),
+                this::countDocument);
+    }
+
+    private void countDocument(int sizeBytes) {
+        examinedBytes += sizeBytes;
+        if (examinedCount++ == 0) {
+            batchStartNanos = System.nanoTime();
+        } else if (examinedCount % DOCUMENTS_PER_TIME_CHECK == 0
+                && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - batchStartNanos) > timeLimitMillis) {
+            throw ServerCode.MAX_TIME_M_S_EXPIRED.createError(
+                    "The scan of %s exceeded maxTimeMS=%d.", namespace, timeLimitMillis);
+        }
+    }
+}
