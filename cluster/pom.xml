@@ -45,7 +45,6 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <logback.configurationFile>logback-cluster-test.xml</logback.configurationFile>
             <!-- For classes marked CONCURRENT, whose tests mostly wait for timeouts. -->
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
             <junit.jupiter.execution.parallel.config.strategy>fixed</junit.jupiter.execution.parallel.config.strategy>

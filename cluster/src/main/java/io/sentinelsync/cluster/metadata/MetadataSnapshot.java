@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +68,17 @@ public final class MetadataSnapshot {
         return changes;
     }
 
-    private List<?> decodeTable(MetadataTable<?> table) {
+    Set<String> listNames(MetadataTable<?> table) {
+        return selectTable(table).keySet();
+    }
+
+    private Map<String, Value> selectTable(MetadataTable<?> table) {
         String firstName = table.getKey("").name();
-        return values.subMap(firstName, firstName + Character.MAX_VALUE).values().stream()
+        return values.subMap(firstName, firstName + Character.MAX_VALUE);
+    }
+
+    private List<?> decodeTable(MetadataTable<?> table) {
+        return selectTable(table).values().stream()
                 .map(value -> value.decode(table.type()))
                 .toList();
     }

@@ -40,6 +40,11 @@ public record NodeRecord(
         return lifecycle == NodeLifecycle.REMOVING || failed;
     }
 
+    /** Returns whether this is a founder that has not yet registered its roles. */
+    public boolean awaitsRegistration() {
+        return roles.isEmpty() && !needsReplacement();
+    }
+
     public Member toMember() {
         return new Member(id, address);
     }

@@ -15,7 +15,7 @@ import java.util.List;
  * @param members every node that must keep the log open, joining and leaving ones included
  * @param foundingMembers the initial voters; emptied once the group has had a leader
  * @param leavingMembers the members that are dropped once the group has committed a configuration without them
- * @param logLost every member has lost its log, so the stream must be rebuilt under a new ID
+ * @param logLost the group has lost its log or its majority for good, so the stream must be rebuilt under a new ID
  */
 public record StreamPlacement(
         StreamId streamId,
@@ -23,7 +23,8 @@ public record StreamPlacement(
         List<Member> foundingMembers,
         NodeId preferredLeader,
         List<NodeId> leavingMembers,
-        boolean logLost) {
+        boolean logLost)
+        implements GroupPlacement {
     public static final MetadataTable<StreamPlacement> TABLE =
             new MetadataTable<>("stream-placements", StreamPlacement.class);
 
@@ -38,8 +39,22 @@ public record StreamPlacement(
         return new StreamPlacement(streamId, members, members, members.get(0).id(), List.of(), false);
     }
 
-    public boolean hasMember(NodeId nodeId) {
-        return members.stream().anyMatch(member -> member.id().equals(nodeId));
+    public StreamPlacement withMembers(GroupPlacement group) {
+        return new StreamPlacement(
+                streamId, group.members(), foundingMembers, preferredLeader, group.leavingMembers(), logLost);
+    }
+
+    /** Returns the placement after the group's leader has committed the target voters. */
+    public StreamPlacement withTargetVotersOnly() {
+        return new StreamPlacement(streamId, listTargetVoters(), List.of(), preferredLeader, List.of(), logLost);
+    }
+
+    public StreamPlacement withPreferredLeader(NodeId leader) {
+        return new StreamPlacement(streamId, members, foundingMembers, leader, leavingMembers, logLost);
+    }
+
+    public StreamPlacement withLogLost() {
+        return new StreamPlacement(streamId, members, foundingMembers, preferredLeader, leavingMembers, true);
     }
 
     /** Opens the stream's log on the member {@code nodeId}, as a founder if it is one. */

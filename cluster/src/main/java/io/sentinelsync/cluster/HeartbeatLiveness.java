@@ -1,0 +1,136 @@
+package io.sentinelsync.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
+import io.sentinelsync.cluster.placement.NodeHealth;
+import io.sentinelsync.cluster.rpc.Lane;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Calls every other node in turn. Above twenty nodes the interval grows with their number, so each node sends at most
+ * 200 heartbeats a second.
+ */
+final class HeartbeatLiveness implements Liveness, AutoCloseable {
+    private record Heartbeat(long clusterId, String senderAddress) {}
+
+    private static final RpcMethod<Heartbeat, Boolean> HEARTBEAT = new RpcMethod<>(
+            "cluster.heartbeat",
+            Lane.CONTROL,
+            new Codec<>(
+                    (heartbeat, writer) ->
+                            writer.writeLong(heartbeat.clusterId()).writeString(heartbeat.senderAddress()),
+                    reader -> new Heartbeat(reader.readLong(), reader.readString())),
+            RpcMethod.ACKNOWLEDGEMENT);
+    private static final Duration TIMEOUT = Duration.ofMillis(450);
+    private static final long TICK_MILLIS = 100;
+    private static final int MAX_HEARTBEATS_PER_TICK = 20;
+
+    private final ClusterSettings settings;
+    private final Rpc rpc;
+    private final ReplicatedMetadata metadata;
+    private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
+    private final ScheduledFuture<?> timer;
+    private int nextPosition;
+
+    HeartbeatLiveness(ClusterSettings settings, Rpc rpc, ReplicatedMetadata metadata) {
+        this.settings = settings;
+        this.rpc = rpc;
+        this.metadata = metadata;
+        timer = rpc.getEventLoops().scheduleWithFixedDelay(this::sendHeartbeats, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        rpc.register(HEARTBEAT, heartbeat -> {
+            long clusterId = metadata.getClusterId();
+            if (clusterId == 0) {
+                // This is how a founder with an empty disk learns that its cluster exists.
+                metadata.addContact(Address.parse(heartbeat.senderAddress()));
+            }
+            return completedFuture(!timer.isCancelled() && (clusterId == 0 || clusterId == heartbeat.clusterId()));
+        });
+    }
+
+    @Override
+    public boolean isAlive(NodeId nodeId) {
+        if (nodeId.equals(settings.nodeId())) {
+            return true;
+        }
+        Peer peer = peers.get(nodeId);
+        return peer != null
+                ? peer.alive
+                : metadata.getSnapshot()
+                        .get(NodeRecord.TABLE.getKey(nodeId))
+                        .filter(node -> !node.failed())
+                        .isPresent();
+    }
+
+    NodeHealth getHealth(NodeId nodeId) {
+        Peer peer = peers.get(nodeId);
+        if (peer == null) {
+            return isAlive(nodeId) ? NodeHealth.STABLE : NodeHealth.UNREACHABLE;
+        }
+        return peer.getHealth();
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+    }
+
+    private void sendHeartbeats() {
+        List<NodeRecord> nodes = metadata.getSnapshot().list(NodeRecord.TABLE);
+        peers.keySet().retainAll(Set.copyOf(Lists.transform(nodes, NodeRecord::id)));
+        var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString());
+        for (int remaining = Math.min(nodes.size(), MAX_HEARTBEATS_PER_TICK); remaining > 0; remaining--) {
+            nextPosition = (nextPosition + 1) % nodes.size();
+            NodeRecord node = nodes.get(nextPosition);
+            if (!node.id().equals(settings.nodeId())) {
+                Peer peer = peers.computeIfAbsent(node.id(), id -> new Peer(!node.failed()));
+                long sentNanos = System.nanoTime();
+                rpc.call(node.address(), HEARTBEAT, heartbeat, TIMEOUT)
+                        .whenComplete(
+                                (accepted, failure) -> peer.recordOutcome(sentNanos, failure == null && accepted));
+            }
+        }
+    }
+
+    private final class Peer {
+        private volatile boolean alive;
+        private long lastSentNanos = System.nanoTime();
+        private long changedNanos = System.nanoTime() - settings.settleTime().toNanos();
+
+        Peer(boolean alive) {
+            this.alive = alive;
+        }
+
+        /** The most recently sent heartbeat that has an outcome decides. */
+        synchronized void recordOutcome(long sentNanos, boolean answered) {
+            if (sentNanos - lastSentNanos >= 0) {
+                lastSentNanos = sentNanos;
+                changedNanos = answered == alive ? changedNanos : System.nanoTime();
+                alive = answered;
+            }
+        }
+
+        synchronized NodeHealth getHealth() {
+            long elapsedNanos = System.nanoTime() - changedNanos;
+            if (alive) {
+                return elapsedNanos >= settings.settleTime().toNanos() ? NodeHealth.STABLE : NodeHealth.SETTLING;
+            }
+            return elapsedNanos >= settings.replacementTimeout().toNanos()
+                    ? NodeHealth.TIMED_OUT
+                    : NodeHealth.UNREACHABLE;
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.sentinelsync.cluster.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.sentinelsync.cluster.ClusterError;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcError;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.CoalescedRead;
+import io.sentinelsync.core.ServiceException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the metadata leader and calls it, retrying across elections. Thread-safe. */
+final class MetadataClient {
+    private static final Duration FIRST_CALL_TIMEOUT = Duration.ofMillis(700);
+    private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Executor RETRY_DELAY =
+            CompletableFuture.delayedExecutor(40, TimeUnit.MILLISECONDS, Runnable::run);
+
+    /** A search starts again after this time, so that a silent node does not hide a newly elected leader. */
+    private static final long SEARCH_MILLIS = 100;
+
+    private final Rpc rpc;
+    private final Supplier<MetadataImage> copy;
+    private final Set<Address> candidates = ConcurrentHashMap.newKeySet();
+    private final CoalescedRead<Address> searches = new CoalescedRead<>(this::searchLeader);
+    private volatile @Nullable Address leader;
+    private volatile @Nullable ServiceException lastMismatch;
+    private volatile boolean closed;
+
+    MetadataClient(Rpc rpc, Supplier<MetadataImage> copy) {
+        this.rpc = rpc;
+        this.copy = copy;
+    }
+
+    static long generateCommandId() {
+        return UUID.randomUUID().getLeastSignificantBits();
+    }
+
+    void addCandidate(Address address) {
+        candidates.add(address);
+    }
+
+    CompletableFuture<MetadataImage.Delta> readDelta() {
+        return callLeader(MetadataProtocol.READ, getCopyId(), System.nanoTime(), FIRST_CALL_TIMEOUT);
+    }
+
+    CompletableFuture<Boolean> awaitChange() {
+        return callLeader(MetadataProtocol.WATCH, getCopyId(), System.nanoTime(), FIRST_CALL_TIMEOUT);
+    }
+
+    CompletableFuture<Boolean> submitCommand(MetadataCommand command) {
+        return callLeader(
+                MetadataProtocol.SUBMIT,
+                new MetadataProtocol.Submission(getCopyId(), command.encodeCommand()),
+                System.nanoTime(),
+                FIRST_CALL_TIMEOUT);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void stopRetries() {
+        closed = true;
+    }
+
+    private <Q, R> CompletableFuture<R> callLeader(
+            RpcMethod<Q, R> method, Q request, long startNanos, Duration timeout) {
+        Address known = leader;
+        return (known == null ? searches.readValue() : completedFuture(known))
+                .thenCompose(address -> rpc.call(address, method, request, timeout))
+                .exceptionallyComposeAsync(
+                        failure -> {
+                            if (Objects.equals(known, leader)) {
+                                leader = null;
+                            }
+                            if (closed || System.nanoTime() - startNanos > RETRY_WINDOW_NANOS) {
+                                return failedFuture(createUnavailableError(failure));
+                            }
+                            boolean timedOut = ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT);
+                            return callLeader(
+                                    method, request, startNanos, timedOut ? timeout.multipliedBy(2) : timeout);
+                        },
+                        RETRY_DELAY);
+    }
+
+    private CompletableFuture<Address> searchLeader() {
+        var found = new CompletableFuture<Address>();
+        MetadataProtocol.CopyId copyId = getCopyId();
+        for (Address candidate : candidates) {
+            rpc.call(candidate, MetadataProtocol.LOCATE, copyId, FIRST_CALL_TIMEOUT)
+                    .thenAccept(location -> {
+                        location.voters().forEach(voter -> candidates.add(voter.address()));
+                        if (location.leading()) {
+                            try {
+                                MetadataProtocol.checkClusterId(copyId, location.clusterId());
+                                lastMismatch = null;
+                                leader = candidate;
+                                found.complete(candidate);
+                            } catch (ServiceException e) {
+                                lastMismatch = e;
+                            }
+                        }
+                    });
+        }
+        return found.orTimeout(SEARCH_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private MetadataProtocol.CopyId getCopyId() {
+        MetadataImage image = copy.get();
+        return new MetadataProtocol.CopyId(image.clusterId(), image.commandId());
+    }
+
+    private ServiceException createUnavailableError(Throwable cause) {
+        ServiceException mismatch = lastMismatch;
+        return mismatch != null
+                ? mismatch
+                : new ServiceException(
+                        ClusterError.METADATA_UNAVAILABLE,
+                        """
+                No metadata leader answers among %s. Running streams continue; new connections and cluster changes wait. \
+                Remedy: start a majority of the metadata voters, or all initial nodes of a new cluster.\
+                """.formatted(candidates),
+                        ServiceException.unwrapFailure(cause));
+    }
+}

@@ -1,0 +1,58 @@
+package io.sentinelsync.cluster.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+
+/**
+ * A snapshot with the identity of its history, as a node stores it.
+ *
+ * @param clusterId the random ID of the cluster's first command; 0 before it
+ * @param commandId the random ID of the command that produced the snapshot
+ */
+record MetadataImage(long clusterId, long commandId, MetadataSnapshot snapshot) {
+    static final MetadataImage EMPTY = new MetadataImage(0, 0, MetadataSnapshot.EMPTY);
+
+    /** The difference between two images. A {@code baseCommandId} of 0 stands for the empty image. */
+    record Delta(long clusterId, long baseCommandId, long commandId, long version, MetadataChanges changes) {
+        private static final int FORMAT_VERSION = 1;
+
+        void writeTo(BinaryWriter writer) {
+            changes.writeTo(writer.writeByte(FORMAT_VERSION)
+                    .writeLong(clusterId)
+                    .writeLong(baseCommandId)
+                    .writeLong(commandId)
+                    .writeLong(version));
+        }
+
+        static Delta readFrom(BinaryReader reader) {
+            reader.checkVersion("metadata image", FORMAT_VERSION);
+            return new Delta(
+                    reader.readLong(),
+                    reader.readLong(),
+                    reader.readLong(),
+                    reader.readLong(),
+                    MetadataChanges.readFrom(reader));
+        }
+    }
+
+    Delta computeDelta(MetadataImage base) {
+        MetadataChanges changes =
+                base.commandId == commandId ? new MetadataChanges() : snapshot.computeChangesSince(base.snapshot);
+        return new Delta(clusterId, base.commandId, commandId, snapshot.getVersion(), changes);
+    }
+
+    MetadataImage applyDelta(Delta delta) {
+        if (delta.commandId == commandId) {
+            return this;
+        }
+        checkState(
+                delta.baseCommandId == 0 || delta.baseCommandId == commandId,
+                "baseCommandId=%s differs from commandId=%s",
+                delta.baseCommandId,
+                commandId);
+        MetadataSnapshot base = delta.baseCommandId == 0 ? MetadataSnapshot.EMPTY : snapshot;
+        return new MetadataImage(delta.clusterId, delta.commandId, base.applyChanges(delta.version, delta.changes));
+    }
+}

@@ -1,0 +1,181 @@
+package io.sentinelsync.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ClusterNodeTest {
+    private static final MetadataKey<Integer> COUNTER = new MetadataKey<>("counter", Integer.class);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void appliesConcurrentUpdatesExactlyOnceAcrossCoordinatorFailure() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());
+            int coordinator = cluster.awaitCoordinator();
+            List<CompletableFuture<Integer>> updates = IntStream.range(0, 60)
+                    .mapToObj(number -> incrementCounter(cluster.getNode((coordinator + 1 + number % 2) % 3)))
+                    .toList();
+            CompletableFuture.anyOf(updates.toArray(CompletableFuture<?>[]::new))
+                    .join();
+            cluster.stopNodes(coordinator);
+            updates.forEach(CompletableFuture::join);
+            ClusterNode survivor = cluster.listNodes().get(0);
+            assertThat(survivor.getMetadata().readLatest().join().get(COUNTER)).contains(61);
+            var stoppedId = new NodeId("n" + coordinator);
+            await().until(() -> !survivor.getLiveness().isAlive(stoppedId));
+
+            cluster.startNodes(coordinator);
+            assertThat(cluster.getNode(coordinator).getMetadata().getSnapshot().get(COUNTER))
+                    .contains(61);
+            await().until(() -> survivor.getLiveness().isAlive(stoppedId));
+        }
+    }
+
+    @Test
+    void keepsRecordsAndLatestEventsAcrossFullOutage() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            int gateway = cluster.addNode("edge", Set.of(Role.GATEWAY));
+            var notifiedValue = new AtomicInteger();
+            cluster.getNode(gateway)
+                    .getMetadata()
+                    .subscribe(snapshot -> snapshot.get(COUNTER).ifPresent(notifiedValue::set));
+            incrementCounter(cluster.getNode(0)).join();
+            await().until(() -> notifiedValue.get() == 1);
+            for (int number = 1; number <= 700; number++) {
+                cluster.getNode(gateway)
+                        .getEventLog()
+                        .recordEvent(CoreError.INTERNAL_ERROR, new StreamId(1), "event " + number);
+            }
+            await().until(() -> listMessages(cluster.getNode(1)).contains("event 700"));
+
+            cluster.stopNodes(0, 1, 2, gateway);
+            cluster.startNodes(1, 2, gateway);
+            awaitCounter(cluster, 1);
+            assertThat(listMessages(cluster.getNode(gateway)))
+                    .hasSize(MetadataEventLog.MAX_EVENT_COUNT)
+                    .containsSequence("event 699", "event 700");
+            assertThat(cluster.getNode(gateway).getRaftHost().listStoredGroups())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void wipedSoleFounderRejoinsInsteadOfFoundingAnotherCluster() throws IOException {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            incrementCounter(cluster.getNode(0)).join();
+            cluster.addNode();
+            cluster.addNode();
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> cluster.listNodes().stream()
+                            .allMatch(node -> node.getRaftHost()
+                                    .findLog(MetadataPlacement.GROUP_ID)
+                                    .filter(log -> log.getMembers().size() == 3)
+                                    .isPresent()));
+            awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());
+            cluster.stopNodes(0);
+            cluster.wipeDisk(0);
+            cluster.startNodes(0);
+            assertThat(incrementCounter(cluster.getNode(0)).join()).isEqualTo(3);
+            awaitCounter(cluster, 3);
+        }
+    }
+
+    @Test
+    void refusesDataDirectoryOfAnotherCluster() throws IOException {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            int gateway = cluster.addNode("edge", Set.of(Role.GATEWAY));
+            cluster.stopNodes(0, gateway);
+            cluster.wipeDisk(0);
+            cluster.startNodes(0);
+            assertThatThrownBy(() -> cluster.startNodes(gateway))
+                    .matches(failure -> ServiceException.hasCode(failure, ClusterError.CLUSTER_MISMATCH));
+        }
+    }
+
+    @Test
+    void handsOverCoordinatorRoleBeforeStop() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());
+            int coordinator = cluster.awaitCoordinator();
+            cluster.getNode(coordinator).handOverLeadership().join();
+            assertThat(cluster.awaitCoordinator()).isNotEqualTo(coordinator);
+        }
+    }
+
+    @Test
+    void refusesRemovalOfLastOrUnknownNode() {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            Metadata metadata = cluster.getNode(0).getMetadata();
+            assertThatThrownBy(() -> Membership.setLifecycle(metadata, new NodeId("n0"), NodeLifecycle.REMOVING)
+                            .join())
+                    .hasMessageContaining("last node");
+            assertThatThrownBy(() -> Membership.setLifecycle(metadata, new NodeId("n7"), NodeLifecycle.DRAINING)
+                            .join())
+                    .hasMessageContaining("nodeId=n7 is not one of [n0]");
+        }
+    }
+
+    @Test
+    void stopsWhenMetadataCannotBeStored() throws IOException {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            // A directory in place of the temporary file fails the write, as a full disk does.
+            Path temporaryFile = cluster.getDataDirectory(0).resolve("metadata/copy.tmp");
+            await().ignoreExceptions().until(() -> Files.isDirectory(Files.createDirectories(temporaryFile)));
+            incrementCounter(cluster.getNode(0)).join();
+            await().until(() -> !cluster.getFatalErrors().isEmpty());
+            assertThat(cluster.getFatalErrors().remove(0)).hasMessageContaining("free space");
+        }
+    }
+
+    private static CompletableFuture<Integer> incrementCounter(ClusterNode node) {
+        return node.getMetadata()
+                .update((snapshot, changes) ->
+                        changes.put(COUNTER, snapshot.get(COUNTER).orElse(0) + 1))
+                .thenApply(snapshot -> snapshot.get(COUNTER).orElseThrow());
+    }
+
+    /** Waits until every copy has the value and every voter has applied it. */
+    private static void awaitCounter(TestCluster cluster, int expected) {
+        await().atMost(TestCluster.TIMEOUT)
+                .untilAsserted(() -> assertThat(cluster.listNodes()).allSatisfy(node -> {
+                    MetadataSnapshot snapshot = node.getMetadata().getSnapshot();
+                    assertThat(snapshot.get(COUNTER)).contains(expected);
+                    node.getRaftHost()
+                            .findLog(MetadataPlacement.GROUP_ID)
+                            .ifPresent(log ->
+                                    assertThat(log.getAppliedIndex()).isGreaterThanOrEqualTo(snapshot.getVersion()));
+                }));
+    }
+
+    private static List<String> listMessages(ClusterNode node) {
+        return Lists.transform(node.getMetadata().getSnapshot().list(ClusterEvent.TABLE), ClusterEvent::message);
+    }
+}
