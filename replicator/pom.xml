@@ -33,5 +33,19 @@
       <artifactId>sentinel-sync-sentinel</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.sentinelsync</groupId>
+      <artifactId>sentinel-sync-cluster</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.sentinelsync</groupId>
+      <artifactId>sentinel-sync-source</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

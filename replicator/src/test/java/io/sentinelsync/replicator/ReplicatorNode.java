@@ -1,0 +1,85 @@
+package io.sentinelsync.replicator;
+
+import com.google.common.reflect.Reflection;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.feed.FeedServer;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.sentinel.service.SentinelService;
+import io.sentinelsync.sentinel.service.SentinelSettings;
+import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.SourceSettings;
+import io.sentinelsync.source.mongo.MongoSource;
+import java.lang.reflect.InvocationTargetException;
+import java.util.List;
+
+/** The replicator of one test node and the services that it needs, with a source connection that can be cut. */
+final class ReplicatorNode implements AutoCloseable {
+    final ClusterContext context;
+    final ReplicatorSettings settings;
+
+    private final Source source;
+    private final SentinelService sentinel;
+    private final FeedServer feedServer;
+    private final RocksResources rocksResources = new RocksResources(32 << 20);
+    private final ReplicatorService replicator;
+
+    volatile boolean isSourceReachable = true;
+
+    ReplicatorNode(ClusterContext context, String sourceUri, ReplicatorSettings settings) {
+        this.context = context;
+        this.settings = settings;
+        source = MongoSource.connect(SourceSettings.createDefault(sourceUri, settings.database()));
+        Source interruptibleSource = Reflection.newProxy(Source.class, (proxy, method, arguments) -> {
+            if (!isSourceReachable) {
+                if (method.getName().equals("isReachable")) {
+                    return false;
+                }
+                throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has cut the connection.");
+            }
+            try {
+                Object result = method.invoke(source, arguments);
+                return result instanceof ChangeCursor cursor ? new InterruptibleCursor(cursor) : result;
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+        sentinel = SentinelService.start(context, interruptibleSource, SentinelSettings.createDefault());
+        feedServer = FeedServer.start(context);
+        replicator =
+                ReplicatorService.start(context, interruptibleSource, sentinel, feedServer, rocksResources, settings);
+    }
+
+    @Override
+    public void close() {
+        replicator.close();
+        feedServer.close();
+        sentinel.close();
+        source.close();
+        rocksResources.close();
+    }
+
+    private final class InterruptibleCursor implements ChangeCursor {
+        private final ChangeCursor cursor;
+
+        InterruptibleCursor(ChangeCursor cursor) {
+            this.cursor = cursor;
+        }
+
+        @Override
+        public List<ChangeEvent> fetchBatch() {
+            if (!isSourceReachable) {
+                throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has cut the connection.");
+            }
+            return cursor.fetchBatch();
+        }
+
+        @Override
+        public void close() {
+            cursor.close();
+        }
+    }
+}

@@ -1,0 +1,285 @@
+package io.sentinelsync.replicator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.ReplaceOptions;
+import com.mongodb.client.model.Updates;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.cluster.TestCluster;
+import io.sentinelsync.cluster.feed.FeedClient;
+import io.sentinelsync.cluster.feed.PartitionListener;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.FeedEntry;
+import io.sentinelsync.core.LogPosition;
+import io.sentinelsync.core.Operation;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.StreamState;
+import io.sentinelsync.source.MongoServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs three replicators on real Raft groups, RocksDB and MongoDB, and reads the stream as a storage node does. */
+class ReplicatorServiceIT {
+    private static final StreamId STREAM_ID = new StreamId(0x123456789abcL);
+    private static final StreamRecord STREAM = new StreamRecord(STREAM_ID, "default", 1, """
+            config:
+              edition: 3
+            streams:
+              orders:
+                auto_subscribe: true
+                query: SELECT _id AS id, notes FROM orders WHERE owner = auth.user_id()
+            """, false);
+
+    private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+    private static MongoServer mongo;
+
+    private final String database = "database" + DATABASE_COUNT.incrementAndGet();
+    private final Map<Integer, ReplicatorNode> nodes = new TreeMap<>();
+    private TestCluster cluster;
+    private MongoCollection<BsonDocument> orders;
+
+    @BeforeAll
+    static void startSource(@TempDir Path directory) throws IOException {
+        mongo = MongoServer.startReplicaSet(directory);
+    }
+
+    @AfterAll
+    static void stopSource() {
+        mongo.close();
+    }
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) {
+        orders = mongo.createCollection(database, "orders");
+        cluster = TestCluster.start(directory, 3);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        nodes.values().forEach(ReplicatorNode::close);
+        cluster.close();
+    }
+
+    @Test
+    void logsEachWriteOnceAcrossLeaderCrashAndHandover() {
+        writeOrder(1, "ana", "0");
+        startStream(Long.MAX_VALUE);
+        int firstLeader = findLeader(waitForState(StreamState.STREAMING));
+
+        updateNotes(1, 100);
+        cluster.getNode(firstLeader).getRpc().close();
+        nodes.remove(firstLeader).close();
+        cluster.stopNodes(firstLeader);
+        updateNotes(101, 200);
+        int secondLeader = findLeader(waitForState(StreamState.STREAMING));
+        nodes.get(secondLeader).isSourceReachable = false;
+        waitForStatus(status -> status.leader() != null && findLeader(status) != secondLeader);
+        updateNotes(201, 300);
+
+        assertThat(readOperations(301).stream()
+                        .map(operation -> operation.data().toUtf8()))
+                .containsExactlyElementsOf(IntStream.rangeClosed(0, 300)
+                        .mapToObj("{\"id\":1,\"notes\":\"%d\"}"::formatted)
+                        .toList());
+        assertThat(waitForState(StreamState.STREAMING).resnapshotCount()).isZero();
+        waitForEvent(ReplicatorError.LEADERSHIP_TRANSFERRED);
+    }
+
+    @Test
+    void resnapshotsOnRequestThenSealsAndFreesDisk() {
+        int documentCount = 30_000;
+        orders.insertMany(IntStream.range(0, documentCount)
+                .mapToObj(id -> createOrder(id, "user" + id % 100, "notes"))
+                .toList());
+        startStream(Long.MAX_VALUE);
+        assertThat(readOperations(documentCount)).hasSize(documentCount);
+
+        createClient().requestResnapshot(STREAM_ID).join();
+        StreamStatus resnapshotted = waitForState(StreamState.STREAMING);
+        assertThat(resnapshotted.resnapshotCount()).isEqualTo(1);
+        assertThat(resnapshotted.lastSnapshotReason()).startsWith("RESNAPSHOT_REQUESTED");
+        assertThat(resnapshotted.counters().operationCount()).isEqualTo(documentCount);
+        waitForEvent(ReplicatorError.RESNAPSHOT_REQUESTED);
+
+        getMetadata()
+                .update((snapshot, changes) ->
+                        changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM.withSealRequested()))
+                .join();
+        waitForState(StreamState.RETIRED);
+        assertThatThrownBy(createClient().requestResnapshot(STREAM_ID)::join)
+                .matches(failure -> ServiceException.hasCode(failure, ReplicatorError.STREAM_RETIRED));
+
+        getMetadata()
+                .update((snapshot, changes) -> changes.remove(StreamRecord.TABLE.getKey(STREAM_ID)))
+                .join();
+        for (ReplicatorNode node : nodes.values()) {
+            waitUntil(() -> !Files.exists(node.settings.directory().resolve(STREAM_ID.toString())));
+            assertThat(node.context.getRaftHost().listStoredGroups()).doesNotContain(STREAM_ID.value());
+        }
+    }
+
+    @Test
+    void replicatesLargeDocumentAndListsOversizedOneUntilFixed() {
+        writeOrder(1, "ana", "a".repeat(15_000_000));
+        startStream(Long.MAX_VALUE);
+        waitForState(StreamState.STREAMING);
+
+        // Each quote takes two bytes in the row, which then exceeds the row limit.
+        writeOrder(1, "ana", "\"".repeat(9_000_000));
+        StreamStatus status = waitForStatus(current -> current.rejectedDocumentCount() == 1);
+        assertThat(status.rejectedDocuments()).singleElement().satisfies(rejected -> {
+            assertThat(rejected.collection()).isEqualTo("orders");
+            assertThat(rejected.key()).isEqualTo("{\"_id\": 1}");
+            assertThat(rejected.cause()).isNotBlank();
+        });
+
+        writeOrder(1, "ana", "b".repeat(15_000_000));
+        assertThat(readOperations(3).stream().map(operation -> operation.data().length() / 1_000_000))
+                .containsExactly(15, 0, 15);
+        assertThat(waitForState(StreamState.STREAMING).rejectedDocuments()).isEmpty();
+    }
+
+    @Test
+    void stallsAtDiskQuota() {
+        writeOrder(1, "ana", "notes");
+        startStream(2);
+
+        StreamStatus status = waitForStatus(current -> current.reasonCode().equals("DISK_QUOTA_EXCEEDED"));
+
+        assertThat(status.state()).isEqualTo(StreamState.STALLED);
+        waitForEvent(ReplicatorError.STREAM_STALLED);
+    }
+
+    private void startStream(long diskQuotaBytes) {
+        for (int index = 0; index < 3; index++) {
+            var defaults = ReplicatorSettings.createDefault(
+                    cluster.getDataDirectory(index).resolve("streams"), database);
+            var settings = new ReplicatorSettings(
+                    defaults.directory(),
+                    database,
+                    defaults.checkpointInterval(),
+                    defaults.keepaliveInterval(),
+                    defaults.stallTimeout(),
+                    defaults.collectionPollInterval(),
+                    defaults.memoryBytes(),
+                    defaults.threadCount(),
+                    defaults.maxLogBytes(),
+                    diskQuotaBytes);
+            nodes.put(index, new ReplicatorNode(cluster.getNode(index), mongo.getUri(), settings));
+        }
+        getMetadata()
+                .update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM))
+                .join();
+    }
+
+    /** Waits until the stream has published at least {@code minCount} operations, and returns all of them. */
+    private List<Operation> readOperations(int minCount) {
+        List<Operation> operations = new ArrayList<>();
+        var result = new CompletableFuture<List<Operation>>();
+        var partitions = new BitSet();
+        partitions.set(0, Buckets.PARTITION_COUNT);
+        try (FeedClient feeds = FeedClient.start(getContext())) {
+            feeds.subscribePartitions(STREAM_ID, partitions, LogPosition.START, new PartitionListener() {
+                @Override
+                public CompletableFuture<?> onBatch(FeedEntry entry) {
+                    operations.addAll(entry.operations());
+                    if (operations.size() >= minCount
+                            && entry.head().checkpointId() >= entry.head().lastOpId()) {
+                        result.complete(List.copyOf(operations));
+                    }
+                    return CompletableFuture.allOf();
+                }
+
+                @Override
+                public void onFailure(ServiceException failure) {
+                    result.completeExceptionally(failure);
+                }
+            });
+            return result.orTimeout(TestCluster.TIMEOUT.toSeconds(), SECONDS).join();
+        }
+    }
+
+    private void updateNotes(int firstValue, int lastValue) {
+        for (int value = firstValue; value <= lastValue; value++) {
+            orders.updateOne(Filters.eq(1), Updates.set("notes", Integer.toString(value)));
+        }
+    }
+
+    private void writeOrder(int id, String owner, String notes) {
+        orders.replaceOne(Filters.eq(id), createOrder(id, owner, notes), new ReplaceOptions().upsert(true));
+    }
+
+    private static BsonDocument createOrder(int id, String owner, String notes) {
+        return new BsonDocument("_id", new BsonInt32(id))
+                .append("owner", new BsonString(owner))
+                .append("notes", new BsonString(notes));
+    }
+
+    private StreamStatus waitForState(StreamState state) {
+        return waitForStatus(status -> status.state() == state && status.leader() != null);
+    }
+
+    private StreamStatus waitForStatus(Predicate<StreamStatus> condition) {
+        return await().atMost(TestCluster.TIMEOUT)
+                .until(() -> createClient().getStatus(STREAM_ID).join(), condition);
+    }
+
+    private void waitForEvent(ErrorCode code) {
+        waitUntil(() -> getMetadata().getSnapshot().list(ClusterEvent.TABLE).stream()
+                .anyMatch(event -> event.code().equals(code.name())));
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) {
+        await().atMost(TestCluster.TIMEOUT).until(condition);
+    }
+
+    private int findLeader(StreamStatus status) {
+        return Iterables.getOnlyElement(
+                Maps.filterValues(nodes, node -> node.context.getNodeId().equals(status.leader()))
+                        .keySet());
+    }
+
+    private ReplicatorClient createClient() {
+        return new ReplicatorClient(getContext());
+    }
+
+    private Metadata getMetadata() {
+        return getContext().getMetadata();
+    }
+
+    private ClusterContext getContext() {
+        return cluster.listNodes().get(0);
+    }
+}

@@ -1,8 +1,0 @@
-<configuration>
-  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
-    <encoder><pattern>%d{HH:mm:ss.SSS} %level [%thread] %logger{0}: %msg%n</pattern></encoder>
-  </appender>
-  <logger name="org.apache.ratis" level="WARN"/>
-  <logger name="org.mongodb.driver" level="WARN"/>
-  <root level="INFO"><appender-ref ref="console"/></root>
-</configuration>
