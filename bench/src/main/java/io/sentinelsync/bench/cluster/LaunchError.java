@@ -6,6 +6,5 @@ import io.sentinelsync.core.ErrorCode;
 public enum LaunchError implements ErrorCode {
     ADMIN_UNAVAILABLE,
     STATUS_TIMEOUT,
-    NODE_EXITED,
-    STREAM_STALLED
+    NODE_EXITED
 }

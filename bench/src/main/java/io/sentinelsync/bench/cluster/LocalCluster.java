@@ -70,6 +70,10 @@ public final class LocalCluster implements AutoCloseable {
         return admin;
     }
 
+    public Path getConfigFile(NodeId nodeId) {
+        return getProcess(nodeId).getConfigFile();
+    }
+
     public Path getLogFile(NodeId nodeId) {
         return getProcess(nodeId).getLogFile();
     }
@@ -130,6 +134,13 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until the service nodes among {@code nodeIds} have joined. Fails with a node's log if one of {@code nodeIds} exits. */
     public void waitUntilJoined(Collection<NodeId> nodeIds) {
+        if (!waitUntilJoined(nodeIds, START_TIMEOUT)) {
+            throw new ServiceException(LaunchError.STATUS_TIMEOUT, "nodes=%s have not all joined after %d s. Their logs are in %s.".formatted(nodeIds, START_TIMEOUT.toSeconds(), directory));
+        }
+    }
+
+    /** Like {@link #waitUntilJoined(Collection)}, but returns false after {@code timeout}. */
+    public boolean waitUntilJoined(Collection<NodeId> nodeIds, Duration timeout) {
         ClusterDescriptor descriptor = getDescriptor();
         long startNanos = System.nanoTime();
         for (ClusterDescriptor.ServiceNode node : descriptor.nodes()) {
@@ -137,19 +148,14 @@ public final class LocalCluster implements AutoCloseable {
                 var client = new AdminClient(List.of(URI.create(node.adminUrl())), descriptor.adminToken(), null);
                 while (!client.isReachable()) {
                     nodeIds.forEach(this::checkRunning);
-                    if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
-                        throw new ServiceException(
-                                LaunchError.STATUS_TIMEOUT,
-                                "node=%s has not joined after %d s:%n%s"
-                                        .formatted(
-                                                node.id(),
-                                                START_TIMEOUT.toSeconds(),
-                                                getProcess(node.id()).readLogTail()));
+                    if (System.nanoTime() - startNanos > timeout.toNanos()) {
+ return false;
                     }
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
                 }
             }
         }
+        return true;
     }
 
     /** Deploys the rule set {@code default} and waits until it is served. */

@@ -1,0 +1,104 @@
+package io.sentinelsync.cli;
+
+import java.util.concurrent.Callable;
+import io.sentinelsync.bench.cluster.LocalClusterSettings;
+import io.sentinelsync.simulator.SourceBehavior;
+import io.sentinelsync.bench.cluster.ClusterDescriptor;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import io.sentinelsync.bench.cluster.LocalCluster;
+import io.sentinelsync.source.CollectionFilter;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.nio.file.Files;
+import io.sentinelsync.source.SourceSettings;
+import io.sentinelsync.source.Finding;
+import io.sentinelsync.source.Source;
+import java.io.IOException;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.source.mongo.MongoSource;
+import static com.google.common.base.Preconditions.checkArgument;
+
+@Command(name = "up", description = "Starts a local cluster and returns when it serves. A directory that holds a stopped cluster keeps its nodes, ports, source and data.")
+final class ClusterUpCommand implements Callable<Integer> {
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+    @Option(names = "--directory", paramLabel = "DIR", required = true, description = "Holds cluster.json and each node's configuration, log and data.")
+    private Path directory;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The number of service nodes.")
+    private int nodeCount = 3;
+
+    @Option(names = "--base-port", paramLabel = "P", description = "The first of three ports for each service and source node.")
+    private int basePort = 8080;
+
+    @Option(names = "--rules", paramLabel = "FILE", description = "Sync rules for the rule set `default`.")
+    private @Nullable Path rulesFile;
+
+    @Option(names = "--source-uri", paramLabel = "URI", description = "A running source to use instead of the simulator.")
+    private @Nullable String sourceUri;
+
+    @Option(names = "--database", paramLabel = "NAME", description = "The source database.")
+    private String database = "app";
+
+    @Option(names = "--source-nodes", paramLabel = "M", description = "The number of simulator nodes.")
+    private int sourceNodeCount = 3;
+
+    @Option(names = "--source-retention", paramLabel = "DURATION", defaultValue = "1h", description = "How long the simulator keeps its change log.")
+    private Duration sourceRetention;
+
+    @Override
+    public Integer call() throws IOException {
+        boolean exists = Files.exists(directory.resolve(ClusterDescriptor.FILE_NAME));
+        String rulesText = rulesFile == null ? null : readCheckedRules(rulesFile);
+        LocalCluster cluster = (exists ? LocalCluster.open(directory) : LocalCluster.create(createSettings())).startAllNodes();
+        try {
+            if (rulesText != null) {
+                cluster.getAdmin().deployRules("default", rulesText);
+            }
+            waitUntilServing(cluster);
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+        cluster.getDescriptor().nodes().forEach(node -> System.out.printf("%s  sync %s  admin %s%n", node.id(), node.syncUrl(), node.adminUrl()));
+        System.out.println("The source URI and the admin token are in " + directory.resolve(ClusterDescriptor.FILE_NAME));
+        return 0;
+    }
+
+    /** Checks the rules and an external source before any file or process is created. */
+    private String readCheckedRules(Path file) throws IOException {
+        String text = Files.readString(file);
+        SyncRules rules = SyncRules.compile(text, file.toString(), database);
+        if (sourceUri != null) {
+            try (Source source = MongoSource.connect(SourceSettings.createDefault(sourceUri, database))) {
+                for (Finding finding : source.checkSource(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))) {
+                    checkArgument(finding.severity() != Finding.Severity.ERROR, "%s Remedy: %s", finding.message(), finding.remedy());
+                }
+            }
+        }
+        return text;
+    }
+
+    private LocalClusterSettings createSettings() {
+        checkArgument(nodeCount >= 1 && sourceNodeCount >= 1, "--nodes and --source-nodes must be at least 1.");
+        checkArgument(basePort >= 1 && basePort + 3L * (nodeCount + sourceNodeCount) <= 65_536, "--base-port=%s leaves too few ports.", basePort);
+        SourceBehavior behavior = SourceBehavior.createDefault();
+        var settings = new LocalClusterSettings(directory).setNodeCount(nodeCount).setBasePort(basePort).setDatabase(database)
+                .setSourceNodes(sourceNodeCount, sourceNodeCount < 3 ? 1 : 3)
+                .setSourceBehavior(behavior.withRetention(sourceRetention.toMillis() / 1000.0, behavior.retentionBytes()));
+        return sourceUri == null ? settings : settings.setSourceUri(sourceUri);
+    }
+
+    /** Waits as long as a snapshot makes progress. */
+    private static void waitUntilServing(LocalCluster cluster) {
+        JsonNode status = cluster.getAdmin().getStatus();
+        while (!cluster.isServing(status)) {
+            List<JsonNode> progress = status.findValues("scannedBytes");
+            status = cluster.getAdmin().waitForStatus(STALL_TIMEOUT, next -> cluster.isServing(next) || !next.findValues("scannedBytes").equals(progress));
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.sentinelsync.cli;
+
+import io.sentinelsync.server.config.ConfigValues;
+import java.nio.file.NoSuchFileException;
+import io.sentinelsync.cli.rules.RulesCommand;
+import java.time.Duration;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import io.sentinelsync.bench.cluster.LocalCluster;
+import static java.util.Objects.requireNonNull;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.io.PrintWriter;
+/** The entry point. Exit status: 0 for success, 1 for a failure, 2 for wrong usage. */
+@Command(name = "sentinel-sync", description = "Replicates a document database to offline clients.", mixinStandardHelpOptions = true, scope = CommandLine.ScopeType.INHERIT, showDefaultValues = true, versionProvider = Main.VersionProvider.class,
+        subcommands = {
+            NodeCommand.class,
+            ClusterCommand.class,
+            RulesCommand.class,
+            StatusCommand.class,
+            StreamCommand.class,
+            ClientCommand.class,
+            MetadataCommand.class,
+            DoctorCommand.class,
+            CertificatesCommand.class,
+            TokenCommand.class,
+            SimulatorCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        Long parentPid = Long.getLong(LocalCluster.PARENT_PID_PROPERTY);
+        if (parentPid != null) {
+            Runnable halt = () -> Runtime.getRuntime().halt(1);
+            ProcessHandle.of(parentPid).ifPresentOrElse(parent -> parent.onExit().thenRun(halt), halt);
+        }
+        System.exit(new CommandLine(new Main()).registerConverter(Duration.class, ConfigValues::parseDuration)
+                .setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler((failure, command, parsed) -> reportFailure(failure, command.getErr())).execute(arguments));
+    }
+
+    private static int reportFailure(Exception failure, PrintWriter errors) {
+        Throwable cause = failure instanceof UncheckedIOException ? requireNonNull(failure.getCause()) : ServiceException.unwrapFailure(failure);
+        if (cause instanceof ServiceException coded) {
+            errors.printf("error %s: %s%n", coded.getCode(), coded.getMessage());
+        } else if (cause instanceof NoSuchFileException) {
+            errors.println("error: no such file: " + cause.getMessage());
+        } else if (cause instanceof IllegalArgumentException) {
+            errors.println("error: " + cause.getMessage());
+        } else if (cause instanceof IOException) {
+            errors.println("error: " + cause);
+        } else {
+            cause.printStackTrace(errors);
+        }
+        return 1;
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"sentinel-sync " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The sentinel-sync command. */
+package io.sentinelsync.cli;

@@ -1,0 +1,36 @@
+package io.sentinelsync.server.admin;
+
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.Bytes;
+import java.io.IOException;
+import java.util.Map;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.CoreError;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+/**
+ * An authenticated request.
+ *
+ * @param parameters the route's path variables and the query parameters, decoded
+ */
+public record AdminRequest(Map<String, String> parameters, Bytes body) {
+    public String getParameter(String name) {
+        String value = parameters.get(name);
+        if (value == null) {
+            throw new ServiceException(CoreError.INVALID_ARGUMENT, "The parameter %s is required.".formatted(name));
+        }
+        return value;
+    }
+
+    /** Decodes the JSON body and refuses unknown properties. */
+    public <T> T decodeBody(Class<T> type) {
+        try {
+            T value = Json.MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).readValue(body.toArray());
+            if (value == null) {
+                throw new ServiceException(CoreError.INVALID_ARGUMENT, "The request body is null.");
+            }
+            return value;
+        } catch (IOException e) {
+            throw new ServiceException(CoreError.INVALID_ARGUMENT, "The request body is invalid: " + e.getMessage(), e);
+        }
+    }
+}

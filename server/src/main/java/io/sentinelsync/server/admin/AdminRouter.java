@@ -1,0 +1,121 @@
+package io.sentinelsync.server.admin;
+
+import io.sentinelsync.server.ServerError;
+import org.slf4j.Logger;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.cluster.ClusterError;
+import io.sentinelsync.rules.RulesError;
+import org.jspecify.annotations.Nullable;
+import io.sentinelsync.core.Json;
+import org.slf4j.LoggerFactory;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.List;
+import java.util.Map;
+import com.google.common.base.Splitter;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.security.MessageDigest;
+
+/** Authenticates admin requests and maps them to blocking handlers. Thread-safe. */
+public final class AdminRouter {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminRouter.class);
+    private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
+    private static final Map<ErrorCode, Integer> STATUS_BY_CODE = Map.of(
+            CoreError.INVALID_ARGUMENT, 400, CoreError.UNKNOWN_FORMAT_VERSION, 400, RulesError.INVALID_RULES, 400, ServerError.UNAUTHORIZED, 401,
+            ServerError.NOT_FOUND, 404, ClusterError.NODE_NOT_FOUND, 404, ServerError.MIGRATION_CONFLICT, 409, ClusterError.NODE_REMOVAL_REFUSED, 409, CoreError.MALFORMED_DATA, 400, CoreError.INTERNAL_ERROR, 500);
+
+    /** A handler's result that is not JSON. */
+    public record Response(int status, String contentType, Bytes body) {
+        static Response fromFailure(ServiceException failure) {
+            int status = STATUS_BY_CODE.entrySet().stream().filter(entry -> ServiceException.hasCode(failure, entry.getKey())).map(Map.Entry::getValue).findFirst().orElse(503);
+            return fromJson(status, Map.of("error", Map.of("code", failure.getCode(), "message", failure.getMessage())));
+        }
+
+        static Response fromJson(int status, Object value) {
+            return new Response(status, "application/json", Json.encode(value));
+        }
+    }
+
+    private record Route(List<String> segments, boolean isPublic, Function<AdminRequest, ?> handler) {
+        boolean matchesPath(List<String> path) {
+            return path.size() == segments.size() && IntStream.range(0, path.size()).allMatch(index -> segments.get(index).startsWith(":") || segments.get(index).equals(path.get(index)));
+        }
+    }
+
+    private final byte[] expectedAuthorization;
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private volatile boolean isComplete;
+
+    public AdminRouter(String token) {
+        expectedAuthorization = ("Bearer " + token).getBytes(UTF_8);
+    }
+
+    /** Adds a route such as {@code "POST /admin/streams/:id/resnapshot"}. A result other than a {@link Response} is sent as JSON. */
+    public void addRoute(String pattern, Function<AdminRequest, ?> handler) {
+        routes.add(new Route(SEGMENTS.splitToList(pattern), false, handler));
+    }
+
+    /** Adds a route that answers with an empty JSON object. */
+    public void addCommand(String pattern, Consumer<AdminRequest> handler) {
+        addRoute(pattern, request -> {
+            handler.accept(request);
+            return Map.of();
+        });
+    }
+
+    /** Adds a route that needs no token, and so must reveal nothing about the cluster. */
+    public void addPublicRoute(String pattern, Function<AdminRequest, ?> handler) {
+        routes.add(new Route(SEGMENTS.splitToList(pattern), true, handler));
+    }
+
+    /** Declares that all routes are added. Until then, an unknown route means that the node is starting. */
+    public void markComplete() {
+        isComplete = true;
+    }
+
+    boolean isAuthorized(@Nullable String authorization) {
+        return authorization != null && MessageDigest.isEqual(expectedAuthorization, authorization.getBytes(UTF_8));
+    }
+
+    Response handleRequest(String method, String uri, boolean isAuthorized, Bytes body) {
+        try {
+            Object result = invokeRoute(method, new QueryStringDecoder(uri), isAuthorized, body);
+            return result instanceof Response response ? response : Response.fromJson(200, result);
+        } catch (RuntimeException e) {
+            Throwable cause = ServiceException.unwrapFailure(e);
+            Response response = Response.fromFailure(cause instanceof IllegalArgumentException ? new ServiceException(CoreError.INVALID_ARGUMENT, String.valueOf(cause.getMessage())) : ServiceException.from(e));
+            if (response.status() == 500) {
+                LOG.error("An admin request failed", e);
+            }
+            return response;
+        }
+    }
+
+    private Object invokeRoute(String method, QueryStringDecoder uri, boolean isAuthorized, Bytes body) {
+        List<String> path = SEGMENTS.splitToList(method + " " + uri.path());
+        Optional<Route> match = routes.stream().filter(route -> route.matchesPath(path)).findFirst();
+        if (match.isEmpty() && !isComplete) {
+            throw new ServiceException(ServerError.NODE_STARTING, "This node has not joined its cluster yet.");
+        }
+        if (!isAuthorized && !match.map(Route::isPublic).orElse(false)) {
+            throw new ServiceException(ServerError.UNAUTHORIZED, "The header `Authorization: Bearer <admin.token>` is missing or wrong.");
+        }
+        Route route = match.orElseThrow(() -> new ServiceException(ServerError.NOT_FOUND, "No route for %s %s.".formatted(method, uri.path())));
+        Map<String, String> parameters = new HashMap<>();
+        uri.parameters().forEach((name, values) -> parameters.put(name, values.get(0)));
+        for (int index = 0; index < path.size(); index++) {
+            if (route.segments().get(index).startsWith(":")) {
+                parameters.put(route.segments().get(index).substring(1), path.get(index));
+            }
+        }
+        return route.handler().apply(new AdminRequest(parameters, body));
+    }
+}

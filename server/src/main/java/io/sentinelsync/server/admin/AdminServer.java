@@ -1,0 +1,109 @@
+package io.sentinelsync.server.admin;
+
+import io.sentinelsync.server.ServerError;
+import java.util.concurrent.TimeUnit;
+import io.sentinelsync.core.Bytes;
+import java.util.concurrent.RejectedExecutionException;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.SimpleChannelInboundHandler;
+import org.jspecify.annotations.Nullable;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.sentinelsync.cluster.rpc.TlsFiles;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.ExecutorService;
+import io.sentinelsync.core.ServiceException;
+import io.netty.channel.ChannelHandlerContext;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.cluster.rpc.Transports;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpVersion;
+import io.sentinelsync.server.admin.AdminRouter.Response;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/** The HTTP server of the admin port. */
+public final class AdminServer implements AutoCloseable {
+    private static final int MAX_REQUEST_BYTES = 16 << 20;
+    private static final int MAX_CONCURRENT_REQUESTS = 64;
+    private static final int MAX_CONNECTIONS = 256;
+    private static final int IDLE_TIMEOUT_SECONDS = 60;
+
+    private final EventLoopGroup eventLoops = Transports.createEventLoops("admin-io", 1);
+    private final ExecutorService workers = new ThreadPoolExecutor(0, MAX_CONCURRENT_REQUESTS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new DefaultThreadFactory("admin", true));
+    private final AdminRouter router;
+    private int connectionCount;
+
+    public AdminServer(Address listen, @Nullable TlsFiles tls, AdminRouter router) {
+        this.router = router;
+        SslContext sslContext = tls == null ? null : tls.createServerContext();
+        Transports.bindServer(eventLoops, listen, channel -> {
+            channel.closeFuture().addListener(closed -> connectionCount--);
+            if (++connectionCount > MAX_CONNECTIONS) {
+                channel.close();
+                return;
+            }
+            if (sslContext != null) {
+                channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+            }
+            channel.pipeline().addLast(new HttpServerCodec(), new HttpServerKeepAliveHandler(), new HttpObjectAggregator(MAX_REQUEST_BYTES), new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS), new RequestHandler());
+        });
+    }
+
+    @Override
+    public void close() {
+        workers.shutdownNow();
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+        private volatile boolean isHandling;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            String method = request.method().name();
+            String uri = request.uri();
+            if (!router.isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+                // Public routes do not block, so probes are answered even when all workers are busy.
+                sendResponse(context, router.handleRequest(method, uri, false, Bytes.EMPTY));
+                return;
+            }
+            Bytes body = Bytes.wrap(ByteBufUtil.getBytes(request.content()));
+            try {
+                isHandling = true;
+                workers.execute(() -> sendResponse(context, router.handleRequest(method, uri, true, body)));
+            } catch (RejectedExecutionException e) {
+                sendResponse(context, Response.fromFailure(new ServiceException(ServerError.ADMIN_OVERLOADED, "%d admin requests are in progress.".formatted(MAX_CONCURRENT_REQUESTS))));
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof IdleStateEvent && !isHandling) {
+                context.close();
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+
+        private void sendResponse(ChannelHandlerContext context, Response response) {
+            isHandling = false;
+            var message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), Unpooled.wrappedBuffer(response.body().toByteBuffer()));
+            message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType()).setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length())
+                    .set(HttpHeaderNames.CACHE_CONTROL, "no-store").set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
+            context.writeAndFlush(message);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Reads and validates a node's YAML configuration. */
+package io.sentinelsync.server.config;

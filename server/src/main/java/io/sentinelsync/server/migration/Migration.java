@@ -1,0 +1,62 @@
+package io.sentinelsync.server.migration;
+
+import org.jspecify.annotations.Nullable;
+import io.sentinelsync.cluster.metadata.MetadataTable;
+import static java.util.Objects.requireNonNullElse;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The operator's intent for a rule set that has a candidate stream.
+ *
+ * @param targetPermille the share of users to route to the candidate
+ * @param retiresUnused whether the stream without users is retired; only with a target of 0 or 1000
+ * @param queued the deployment that starts when this migration ends
+ */
+public record Migration(int targetPermille, boolean retiresUnused, boolean paused, Pace pace, @Nullable Deployment queued) {
+    public static final MetadataTable<Migration> TABLE = new MetadataTable<>("migrations", Migration.class);
+    static final int ALL_USERS = 1000;
+
+    /**
+     * The timing of a migration.
+     *
+     * @param migrationSeconds the time to move all users
+     * @param retireAfterSeconds how long a rollback stays possible after the last user has moved
+     */
+    public record Pace(double migrationSeconds, double retireAfterSeconds) {
+        private static final double TABLETS_PER_SECOND = 500;
+
+        public Pace {
+            checkArgument(migrationSeconds >= 0 && retireAfterSeconds >= 0, "migrationSeconds=%s and retireAfterSeconds=%s must not be negative.", migrationSeconds, retireAfterSeconds);
+        }
+
+        /** Each moved tablet downloads its slice again, so the default duration grows with {@code connectionCount}. */
+        static Pace createDefault(long connectionCount) {
+            double migrationSeconds = Math.max(5, (double) connectionCount / TABLETS_PER_SECOND);
+            return new Pace(migrationSeconds, Math.max(60, migrationSeconds));
+        }
+
+        Pace withOverrides(@Nullable Double newMigrationSeconds, @Nullable Double newRetireAfterSeconds) {
+            return new Pace(requireNonNullElse(newMigrationSeconds, migrationSeconds), requireNonNullElse(newRetireAfterSeconds, retireAfterSeconds));
+        }
+    }
+
+    /** A stream to build, and how to migrate to it. */
+    public record Deployment(StreamRecord stream, boolean manual, Pace pace) {}
+
+    Migration withTarget(int permille, boolean retires) {
+        return new Migration(permille, retires, false, pace, queued);
+    }
+
+    Migration withPaused(boolean isPaused) {
+        return new Migration(targetPermille, retiresUnused, isPaused, pace, queued);
+    }
+
+    Migration withPace(Pace newPace) {
+        return new Migration(targetPermille, retiresUnused, paused, newPace, queued);
+    }
+
+    Migration withQueued(@Nullable Deployment deployment) {
+        return new Migration(targetPermille, retiresUnused, paused, pace, deployment);
+    }
+}

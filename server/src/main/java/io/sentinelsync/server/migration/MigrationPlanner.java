@@ -1,0 +1,101 @@
+package io.sentinelsync.server.migration;
+
+import io.sentinelsync.core.StreamId;
+import java.util.function.Supplier;
+import java.util.function.Function;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import java.util.OptionalLong;
+import io.sentinelsync.server.migration.Migration.Deployment;
+import io.sentinelsync.server.migration.RuleSetState.Candidate;
+
+/**
+ * Advances one rule set's migration: move users, seal the unused stream, drop it. Time only paces these steps, so a
+ * new coordinator can start with a new planner. Not thread-safe.
+ */
+final class MigrationPlanner {
+    /**
+     * What the controller observed of a stream.
+     *
+     * @param isCurrent it publishes checkpoints with little lag
+     * @param isLost its log or one of its partitions has no copy left
+     * @param finalCheckpointId once it can publish no more, a bound on its checkpoint IDs
+     */
+    record StreamHealth(boolean isCurrent, boolean isLost, OptionalLong finalCheckpointId) {}
+
+    /** Moves fast, because the tablets of a lost stream receive nothing. */
+    private static final Migration.Pace REBUILD_PACE = new Migration.Pace(5, 0);
+
+    private final Supplier<StreamId> streamIds;
+    private double permilleCredit;
+    private double secondsAtTarget;
+
+    MigrationPlanner(Supplier<StreamId> streamIds) {
+        this.streamIds = streamIds;
+    }
+
+    /** Returns the next state, given the {@code elapsedSeconds} since the previous call. */
+    RuleSetState planStep(RuleSetState state, Function<StreamRecord, StreamHealth> health, double elapsedSeconds) {
+        Candidate candidate = state.candidate();
+        StreamHealth activeHealth = health.apply(state.active());
+        if (candidate == null) {
+            return activeHealth.isLost() ? state.startMigration(createRebuild(state.active())) : state;
+        }
+        Migration migration = candidate.migration();
+        StreamHealth candidateHealth = health.apply(candidate.stream());
+        if (state.isSealing()) {
+            boolean promotes = state.active().sealRequested();
+            OptionalLong finalId = (promotes ? activeHealth : candidateHealth).finalCheckpointId();
+            return finalId.isEmpty() ? state : endMigration(state.withActive(promotes ? candidate.stream() : state.active()), migration, finalId.getAsLong());
+        }
+        boolean hasLoss = activeHealth.isLost() || candidateHealth.isLost();
+        Migration required = hasLoss ? redirectAfterLoss(candidate, candidateHealth.isLost()) : migration;
+        if (!required.equals(migration) || migration.paused()) {
+            return state.withCandidate(candidate.withMigration(required));
+        }
+        int distance = migration.targetPermille() - candidate.permille();
+        boolean movesForward = distance > 0 || migration.targetPermille() == Migration.ALL_USERS;
+        if (migration.retiresUnused() && !movesForward && candidate.highestPermille() == 0) {
+            return endMigration(state, migration, 0);
+        }
+        if (!(movesForward ? candidateHealth.isCurrent() : activeHealth.isCurrent() || hasLoss)) {
+            return state;
+        }
+        if (distance != 0) {
+            return state.withCandidate(moveUsers(candidate, distance, elapsedSeconds));
+        }
+        secondsAtTarget += elapsedSeconds;
+        boolean keepsRollback = movesForward && migration.queued() == null && secondsAtTarget < migration.pace().retireAfterSeconds();
+        if (!migration.retiresUnused() || keepsRollback) {
+            return state;
+        }
+        return movesForward ? state.withActive(state.active().withSealRequested()) : state.withCandidate(candidate.withSealRequested());
+    }
+
+    /** A loss never promotes rules that the operator holds back: that migration is aborted and the active rules stay. */
+    private Migration redirectAfterLoss(Candidate candidate, boolean isCandidateLost) {
+        Migration migration = candidate.migration();
+        boolean promotes = migration.retiresUnused() && migration.targetPermille() > 0 && !migration.paused();
+        if (promotes && !isCandidateLost) {
+            return migration.withPace(REBUILD_PACE);
+        }
+        Migration aborted = migration.withTarget(0, true).withPace(REBUILD_PACE);
+        return promotes && migration.queued() == null ? aborted.withQueued(createRebuild(candidate.stream())) : aborted;
+    }
+
+    private Candidate moveUsers(Candidate candidate, int distance, double elapsedSeconds) {
+        secondsAtTarget = 0;
+        permilleCredit += Migration.ALL_USERS * elapsedSeconds / Math.max(elapsedSeconds, candidate.migration().pace().migrationSeconds());
+        int step = Math.min(Math.abs(distance), (int) permilleCredit);
+        permilleCredit %= 1;
+        return candidate.withPermille(candidate.permille() + Integer.signum(distance) * step);
+    }
+
+    private static RuleSetState endMigration(RuleSetState state, Migration migration, long finalCheckpointId) {
+        var ended = new RuleSetState(state.audience(), state.active(), null, Math.max(state.floorCheckpointId(), finalCheckpointId));
+        return migration.queued() == null ? ended : ended.startMigration(migration.queued());
+    }
+
+    private Deployment createRebuild(StreamRecord lost) {
+        return new Deployment(new StreamRecord(streamIds.get(), lost.ruleSet(), lost.version() + 1, lost.rulesText(), false), false, REBUILD_PACE);
+    }
+}

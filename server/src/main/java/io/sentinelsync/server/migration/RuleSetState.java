@@ -1,0 +1,110 @@
+package io.sentinelsync.server.migration;
+
+import org.jspecify.annotations.Nullable;
+import io.sentinelsync.core.StreamId;
+import com.google.common.collect.Sets;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import java.util.List;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import java.util.Set;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import java.util.Optional;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.server.migration.Migration.Deployment;
+
+/** The metadata of one rule set as an immutable value, with its transitions. */
+public record RuleSetState(String audience, StreamRecord active, @Nullable Candidate candidate, long floorCheckpointId) {
+    /** The stream that a migration moves users to; the shares are those of {@link RuleSetRecord}. */
+    public record Candidate(StreamRecord stream, int permille, int highestPermille, Migration migration) {
+        Candidate withMigration(Migration newMigration) {
+            return new Candidate(stream, permille, highestPermille, newMigration);
+        }
+
+        Candidate withPermille(int newPermille) {
+            return new Candidate(stream, newPermille, Math.max(highestPermille, newPermille), migration);
+        }
+
+        Candidate withSealRequested() {
+            return new Candidate(stream.withSealRequested(), permille, highestPermille, migration);
+        }
+    }
+
+    public static Optional<RuleSetState> findIn(MetadataSnapshot snapshot, String name) {
+        return snapshot.get(RuleSetRecord.TABLE.getKey(name)).map(routing -> {
+            StreamId candidateId = routing.candidateStream();
+            Candidate candidate = candidateId == null ? null : new Candidate(snapshot.get(StreamRecord.TABLE.getKey(candidateId)).orElseThrow(),
+                    routing.candidatePermille(), routing.highestPermille(), snapshot.get(Migration.TABLE.getKey(name)).orElseThrow());
+            return new RuleSetState(routing.audience(), snapshot.get(StreamRecord.TABLE.getKey(routing.activeStream())).orElseThrow(), candidate, routing.floorCheckpointId());
+        });
+    }
+
+    public static List<RuleSetState> listIn(MetadataSnapshot snapshot) {
+        return snapshot.list(RuleSetRecord.TABLE).stream().flatMap(routing -> findIn(snapshot, routing.name()).stream()).toList();
+    }
+
+    public String getName() {
+        return active.ruleSet();
+    }
+
+    /** Returns the most recently deployed version that is not being discarded. */
+    public StreamRecord getLatestVersion() {
+        if (candidate == null) {
+            return active;
+        }
+        Migration migration = candidate.migration();
+        if (migration.queued() != null) {
+            return migration.queued().stream();
+        }
+        return migration.retiresUnused() && migration.targetPermille() == 0 ? active : candidate.stream();
+    }
+
+    /** A sealed stream cannot publish again, so its migration can no longer change direction. */
+    boolean isSealing() {
+        return active.sealRequested() || (candidate != null && candidate.stream().sealRequested());
+    }
+
+    RuleSetState withCandidate(@Nullable Candidate newCandidate) {
+        return new RuleSetState(audience, active, newCandidate, floorCheckpointId);
+    }
+
+    RuleSetState withActive(StreamRecord stream) {
+        return new RuleSetState(audience, stream, candidate, floorCheckpointId);
+    }
+
+    RuleSetState withAudience(String newAudience) {
+        return new RuleSetState(newAudience, active, candidate, floorCheckpointId);
+    }
+
+    RuleSetState startMigration(Deployment deployment) {
+        var migration = new Migration(deployment.manual() ? 0 : Migration.ALL_USERS, !deployment.manual(), false, deployment.pace(), null);
+        return withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
+    }
+
+    void removeFrom(MetadataChanges changes) {
+        changes.remove(RuleSetRecord.TABLE.getKey(getName()));
+        changes.remove(Migration.TABLE.getKey(getName()));
+        listStreams().forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
+    }
+
+    /** Writes the records that differ from {@code snapshot}, and removes the streams that this state dropped. */
+    void writeTo(MetadataSnapshot snapshot, MetadataChanges changes) {
+        Optional<RuleSetState> previous = findIn(snapshot, getName());
+        if (previous.equals(Optional.of(this))) {
+            return;
+        }
+        Set<StreamRecord> previousStreams = previous.map(RuleSetState::listStreams).orElse(Set.of());
+        Sets.difference(previousStreams, listStreams()).forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
+        Sets.difference(listStreams(), previousStreams).forEach(stream -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream));
+        if (candidate == null) {
+            changes.remove(Migration.TABLE.getKey(getName()));
+            changes.put(RuleSetRecord.TABLE.getKey(getName()), new RuleSetRecord(getName(), audience, active.id(), null, 0, 0, floorCheckpointId));
+        } else {
+            changes.put(Migration.TABLE.getKey(getName()), candidate.migration());
+            changes.put(RuleSetRecord.TABLE.getKey(getName()), new RuleSetRecord(getName(), audience, active.id(), candidate.stream().id(), candidate.permille(), candidate.highestPermille(), floorCheckpointId));
+        }
+    }
+
+    Set<StreamRecord> listStreams() {
+        return candidate == null ? Set.of(active) : Set.of(active, candidate.stream());
+    }
+}

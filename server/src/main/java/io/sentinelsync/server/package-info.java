@@ -1,0 +1,2 @@
+/** Wires the services of one node together. */
+package io.sentinelsync.server;

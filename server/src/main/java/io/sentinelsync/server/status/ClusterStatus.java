@@ -1,0 +1,40 @@
+package io.sentinelsync.server.status;
+
+import io.sentinelsync.storage.StorageStatus;
+import io.sentinelsync.replicator.StreamStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import java.time.Instant;
+import io.sentinelsync.core.Address;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+
+/**
+ * The body of {@code GET /admin/status}.
+ *
+ * @param problems one sentence for each condition that needs attention
+ */
+public record ClusterStatus(List<StreamView> streams, List<NodeView> nodes, @Nullable NodeId sentinelWriter, StorageStatus storage, @Nullable Load load, List<String> problems) {
+    /**
+     * A stream and its part in its rule set.
+     *
+     * @param role {@code active}, or {@code candidate} for the target of a migration
+     * @param percent the share of the rule set's users that is routed to it
+     * @param tokenExpiresInSeconds null unless the source's retention is configured
+     */
+    public record StreamView(@JsonUnwrapped StreamStatus status, String ruleSet, int version, String audience, String role, double percent, int connectionCount, @Nullable Long tokenExpiresInSeconds, @Nullable MigrationView migration) {}
+
+    public record MigrationView(double targetPercent, boolean paused, boolean retiresUnused, long estimatedRemainingSeconds, @Nullable StreamId queuedStream) {}
+
+    /**
+     * A node.
+     *
+     * @param state ready, starting, unreachable, failed, draining or removing
+     * @param report null if the node did not answer
+     */
+    public record NodeView(NodeId id, Address address, String zone, List<String> roles, String state, @JsonUnwrapped @Nullable NodeReport report) {}
+
+    /** Latencies run from a checkpoint request's arrival to its answer, and are null without confirmations. */
+    public record Load(Instant time, double sentinelWritesPerSecond, double confirmationsPerSecond, @Nullable Double confirmationP50Millis, @Nullable Double confirmationP99Millis) {}
+}

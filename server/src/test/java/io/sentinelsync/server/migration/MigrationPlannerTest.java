@@ -1,0 +1,120 @@
+package io.sentinelsync.server.migration;
+
+import io.sentinelsync.core.StreamId;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.OptionalLong;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import org.junit.jupiter.api.Test;
+import io.sentinelsync.server.migration.MigrationPlanner.StreamHealth;
+
+class MigrationPlannerTest {
+    private static final StreamRecord OLD = new StreamRecord(new StreamId(1), "north", 1, "old rules", false);
+    private static final StreamRecord NEW = new StreamRecord(new StreamId(2), "north", 2, "new rules", false);
+    private static final long FINAL_CHECKPOINT_ID = 900;
+
+    private final MigrationPlanner planner = new MigrationPlanner(() -> new StreamId(3));
+    private final Set<StreamId> laggingStreams = new HashSet<>();
+    private final Set<StreamId> lostStreams = new HashSet<>();
+    private boolean sealsComplete = true;
+    private RuleSetState state = new RuleSetState("north", OLD, null, 0).startMigration(new Migration.Deployment(NEW, false, new Migration.Pace(10, 5)));
+
+    @Test
+    void movesUsersAtPaceOnlyWhileCandidateIsCurrent() {
+        laggingStreams.add(NEW.id());
+        runSeconds(30);
+        assertThat(state.candidate().permille()).isZero();
+
+        laggingStreams.clear();
+        runSeconds(3);
+        assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    @Test
+    void dropsOldStreamOnlyAfterRollbackPeriodAndSeal() {
+        sealsComplete = false;
+        runSeconds(14);
+        assertThat(state.isSealing()).isFalse();
+        runSeconds(30);
+        assertThat(state.active()).isEqualTo(OLD.withSealRequested());
+
+        sealsComplete = true;
+        runSeconds(1);
+        assertThat(state).isEqualTo(new RuleSetState("north", NEW, null, FINAL_CHECKPOINT_ID));
+    }
+
+    @Test
+    void keepsCandidateAndHighestShareAfterRollback() {
+        runSeconds(4);
+        applyAction("rollback");
+        runSeconds(60);
+
+        assertThat(state.candidate().permille()).isZero();
+        assertThat(state.candidate().highestPermille()).isEqualTo(400);
+    }
+
+    @Test
+    void raisesFloorWhenAbortedCandidateHasServedUsers() {
+        runSeconds(4);
+        applyAction("abort");
+        runSeconds(10);
+
+        assertThat(state).isEqualTo(new RuleSetState("north", OLD, null, FINAL_CHECKPOINT_ID));
+    }
+
+    @Test
+    void abortsUnusedCandidateThatCannotSeal() {
+        sealsComplete = false;
+        applyAction("abort");
+        runSeconds(1);
+
+        assertThat(state).isEqualTo(new RuleSetState("north", OLD, null, 0));
+    }
+
+    @Test
+    void holdsShareWhilePaused() {
+        runSeconds(2);
+        applyAction("pause");
+        runSeconds(60);
+        applyAction("resume");
+        runSeconds(1);
+
+        assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    @Test
+    void rebuildsNewRulesWhenBothStreamsAreLost() {
+        runSeconds(2);
+        lostStreams.addAll(List.of(OLD.id(), NEW.id()));
+        runSeconds(30);
+
+        assertThat(state.listStreams()).containsExactly(new StreamRecord(new StreamId(3), "north", 3, "new rules", false));
+    }
+
+    @Test
+    void rebuildsActiveRulesWhenLossFollowsRollback() {
+        runSeconds(2);
+        applyAction("rollback");
+        lostStreams.add(OLD.id());
+        runSeconds(30);
+
+        assertThat(state.listStreams()).containsExactly(new StreamRecord(new StreamId(3), "north", 2, "old rules", false));
+    }
+
+    private void applyAction(String action) {
+        state = state.withCandidate(state.candidate().withMigration(new MigrationCommand(action, null, null).applyTo(state.candidate().migration())));
+    }
+
+    private void runSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            state = planner.planStep(state, this::getHealth, 1);
+        }
+    }
+
+    private StreamHealth getHealth(StreamRecord stream) {
+        boolean isLost = lostStreams.contains(stream.id());
+        return new StreamHealth(!isLost && !laggingStreams.contains(stream.id()), isLost, stream.sealRequested() && sealsComplete ? OptionalLong.of(FINAL_CHECKPOINT_ID) : OptionalLong.empty());
+    }
+}
