@@ -1,17 +1,18 @@
 package io.sentinelsync.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.sentinelsync.bench.cluster.AdminClient;
+import io.sentinelsync.bench.cluster.LocalCluster;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import picocli.CommandLine.Option;
-import io.sentinelsync.bench.cluster.AdminClient;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.IOException;
-import io.sentinelsync.bench.cluster.LocalCluster;
-import static com.google.common.base.Preconditions.checkArgument;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslProvider;
 
 /** Selects the cluster that a command talks to. The token is never an argument, which other users could read. */
 public final class AdminOptions {
@@ -20,10 +21,20 @@ public final class AdminOptions {
     @Option(names = "--directory", paramLabel = "DIR", description = "The directory of a local cluster.")
     private @Nullable Path directory;
 
-    @Option(names = "--url", paramLabel = "URL", split = ",", defaultValue = "${env:SENTINEL_SYNC_ADMIN_URL}", description = "Admin URLs of any nodes, or SENTINEL_SYNC_ADMIN_URL. The token is read from " + TOKEN_VARIABLE + ".")
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            defaultValue = "${env:SENTINEL_SYNC_ADMIN_URL}",
+            description = "Admin URLs of any nodes, or SENTINEL_SYNC_ADMIN_URL. The token is read from "
+                    + TOKEN_VARIABLE + ".")
     private @Nullable List<URI> urls;
 
-    @Option(names = "--authority", paramLabel = "FILE", defaultValue = "${env:SENTINEL_SYNC_AUTHORITY}", description = "The certificate authority to trust for https URLs, or SENTINEL_SYNC_AUTHORITY.")
+    @Option(
+            names = "--authority",
+            paramLabel = "FILE",
+            defaultValue = "${env:SENTINEL_SYNC_AUTHORITY}",
+            description = "The certificate authority to trust for https URLs, or SENTINEL_SYNC_AUTHORITY.")
     private @Nullable Path authority;
 
     public AdminClient createClient() throws IOException {
@@ -33,6 +44,15 @@ public final class AdminOptions {
         String token = System.getenv(TOKEN_VARIABLE);
         checkArgument(urls != null, "Give --directory for a local cluster, or --url.");
         checkArgument(token != null, "Set the environment variable %s to the value of admin.token.", TOKEN_VARIABLE);
-        return new AdminClient(urls, token, authority == null ? null : ((JdkSslContext) SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(authority.toFile()).build()).context());
+        return new AdminClient(
+                urls,
+                token,
+                authority == null
+                        ? null
+                        : ((JdkSslContext) SslContextBuilder.forClient()
+                                        .sslProvider(SslProvider.JDK)
+                                        .trustManager(authority.toFile())
+                                        .build())
+                                .context());
     }
 }

@@ -1,25 +1,24 @@
 package io.sentinelsync.cli;
 
-import java.util.concurrent.Callable;
-import java.util.List;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import picocli.CommandLine.Option;
-import java.time.Duration;
-import java.time.Instant;
-import picocli.CommandLine.Command;
-import java.util.Date;
-import java.io.IOException;
-import java.security.SecureRandom;
-import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.net.InetAddresses;
-import java.math.BigInteger;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.concurrent.Callable;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -35,33 +34,70 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
-@Command(name = "certificates", description = "Creates NAME.crt and NAME.key for one node, signed by the authority ca.crt, which is created on first use.")
+@Command(
+        name = "certificates",
+        description =
+                "Creates NAME.crt and NAME.key for one node, signed by the authority ca.crt, which is created on first use.")
 final class CertificatesCommand implements Callable<Integer> {
     private static final X500Name AUTHORITY_NAME = new X500Name("CN=sentinel-sync authority");
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
 
-    @Option(names = "--output-directory", paramLabel = "DIR", required = true, description = "Holds the authority and the certificates.")
+    @Option(
+            names = "--output-directory",
+            paramLabel = "DIR",
+            required = true,
+            description = "Holds the authority and the certificates.")
     private Path outputDirectory;
 
-    @Option(names = "--name", paramLabel = "NAME", required = true, description = "The base name of the files, typically the node ID.")
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            required = true,
+            description = "The base name of the files, typically the node ID.")
     private String name;
 
-    @Option(names = "--hosts", paramLabel = "HOST", split = ",", required = true, description = "Every DNS name and IP address by which the node is reached.")
+    @Option(
+            names = "--hosts",
+            paramLabel = "HOST",
+            split = ",",
+            required = true,
+            description = "Every DNS name and IP address by which the node is reached.")
     private List<String> hosts;
 
-    @Option(names = "--validity", paramLabel = "DURATION", defaultValue = "825d", description = "The lifetime of the node's certificate.")
+    @Option(
+            names = "--validity",
+            paramLabel = "DURATION",
+            defaultValue = "825d",
+            description = "The lifetime of the node's certificate.")
     private Duration validity;
 
     @Override
     public Integer call() throws IOException, GeneralSecurityException, OperatorCreationException {
-        checkArgument(name.matches("[\\w.-]+") && !name.equals("ca"), "--name=%s must be a file name other than ca.", name);
-        checkArgument(!Files.exists(outputDirectory.resolve(name + ".key")), "%s.key exists in %s. Delete it to issue a new certificate.", name, outputDirectory);
+        checkArgument(
+                name.matches("[\\w.-]+") && !name.equals("ca"), "--name=%s must be a file name other than ca.", name);
+        checkArgument(
+                !Files.exists(outputDirectory.resolve(name + ".key")),
+                "%s.key exists in %s. Delete it to issue a new certificate.",
+                name,
+                outputDirectory);
         PrivateKey authorityKey = loadOrCreateAuthority();
         KeyPair keys = generateKeys();
-        GeneralName[] alternativeNames = hosts.stream().map(host -> new GeneralName(InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host)).toArray(GeneralName[]::new);
-        writeCertificate(name, keys, authorityKey, createBuilder(new X500Name("CN=" + name), keys, validity).addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternativeNames)));
-        System.out.printf("Copy ca.crt, %s.crt and %s.key from %s to the node. Keep ca.key off the nodes.%n", name, name, outputDirectory);
+        GeneralName[] alternativeNames = hosts.stream()
+                .map(host -> new GeneralName(
+                        InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        writeCertificate(
+                name,
+                keys,
+                authorityKey,
+                createBuilder(new X500Name("CN=" + name), keys, validity)
+                        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternativeNames)));
+        System.out.printf(
+                "Copy ca.crt, %s.crt and %s.key from %s to the node. Keep ca.key off the nodes.%n",
+                name, name, outputDirectory);
         return 0;
     }
 
@@ -69,18 +105,29 @@ final class CertificatesCommand implements Callable<Integer> {
         Path keyFile = Files.createDirectories(outputDirectory).resolve("ca.key");
         if (!Files.exists(outputDirectory.resolve("ca.crt"))) {
             KeyPair keys = generateKeys();
-            writeCertificate("ca", keys, keys.getPrivate(), createBuilder(AUTHORITY_NAME, keys, AUTHORITY_VALIDITY)
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0)).addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+            writeCertificate(
+                    "ca",
+                    keys,
+                    keys.getPrivate(),
+                    createBuilder(AUTHORITY_NAME, keys, AUTHORITY_VALIDITY)
+                            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
         }
         try (var parser = new PEMParser(Files.newBufferedReader(keyFile))) {
             return new JcaPEMKeyConverter().getPrivateKey(PrivateKeyInfo.getInstance(parser.readObject()));
         }
     }
 
-    private void writeCertificate(String baseName, KeyPair keys, PrivateKey signingKey, X509v3CertificateBuilder certificate) throws IOException, OperatorCreationException {
-        Path keyFile = Files.createFile(outputDirectory.resolve(baseName + ".key"), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    private void writeCertificate(
+            String baseName, KeyPair keys, PrivateKey signingKey, X509v3CertificateBuilder certificate)
+            throws IOException, OperatorCreationException {
+        Path keyFile = Files.createFile(
+                outputDirectory.resolve(baseName + ".key"),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null));
-        writePem(outputDirectory.resolve(baseName + ".crt"), certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
+        writePem(
+                outputDirectory.resolve(baseName + ".crt"),
+                certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
     }
 
     private static void writePem(Path file, Object content) throws IOException {
@@ -91,7 +138,13 @@ final class CertificatesCommand implements Callable<Integer> {
 
     private static X509v3CertificateBuilder createBuilder(X500Name subject, KeyPair keys, Duration validity) {
         Instant now = Instant.now();
-        return new JcaX509v3CertificateBuilder(AUTHORITY_NAME, new BigInteger(127, new SecureRandom()), Date.from(now.minus(Duration.ofDays(1))), Date.from(now.plus(validity)), subject, keys.getPublic());
+        return new JcaX509v3CertificateBuilder(
+                AUTHORITY_NAME,
+                new BigInteger(127, new SecureRandom()),
+                Date.from(now.minus(Duration.ofDays(1))),
+                Date.from(now.plus(validity)),
+                subject,
+                keys.getPublic());
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {

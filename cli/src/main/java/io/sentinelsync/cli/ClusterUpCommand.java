@@ -1,44 +1,58 @@
 package io.sentinelsync.cli;
 
-import java.util.concurrent.Callable;
-import io.sentinelsync.bench.cluster.LocalClusterSettings;
-import io.sentinelsync.simulator.SourceBehavior;
-import io.sentinelsync.bench.cluster.ClusterDescriptor;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import picocli.CommandLine.Option;
-import java.time.Duration;
-import picocli.CommandLine.Command;
-import io.sentinelsync.bench.cluster.LocalCluster;
-import io.sentinelsync.source.CollectionFilter;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.nio.file.Files;
-import io.sentinelsync.source.SourceSettings;
-import io.sentinelsync.source.Finding;
-import io.sentinelsync.source.Source;
-import java.io.IOException;
-import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.source.mongo.MongoSource;
 import static com.google.common.base.Preconditions.checkArgument;
 
-@Command(name = "up", description = "Starts a local cluster and returns when it serves. A directory that holds a stopped cluster keeps its nodes, ports, source and data.")
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.bench.cluster.ClusterDescriptor;
+import io.sentinelsync.bench.cluster.LocalCluster;
+import io.sentinelsync.bench.cluster.LocalClusterSettings;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.simulator.SourceBehavior;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.Finding;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceSettings;
+import io.sentinelsync.source.mongo.MongoSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        description =
+                "Starts a local cluster and returns when it serves. A directory that holds a stopped cluster keeps its nodes, ports, source and data.")
 final class ClusterUpCommand implements Callable<Integer> {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
-    @Option(names = "--directory", paramLabel = "DIR", required = true, description = "Holds cluster.json and each node's configuration, log and data.")
+    @Option(
+            names = "--directory",
+            paramLabel = "DIR",
+            required = true,
+            description = "Holds cluster.json and each node's configuration, log and data.")
     private Path directory;
 
     @Option(names = "--nodes", paramLabel = "N", description = "The number of service nodes.")
     private int nodeCount = 3;
 
-    @Option(names = "--base-port", paramLabel = "P", description = "The first of three ports for each service and source node.")
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "The first of three ports for each service and source node.")
     private int basePort = 8080;
 
     @Option(names = "--rules", paramLabel = "FILE", description = "Sync rules for the rule set `default`.")
     private @Nullable Path rulesFile;
 
-    @Option(names = "--source-uri", paramLabel = "URI", description = "A running source to use instead of the simulator.")
+    @Option(
+            names = "--source-uri",
+            paramLabel = "URI",
+            description = "A running source to use instead of the simulator.")
     private @Nullable String sourceUri;
 
     @Option(names = "--database", paramLabel = "NAME", description = "The source database.")
@@ -47,14 +61,19 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Option(names = "--source-nodes", paramLabel = "M", description = "The number of simulator nodes.")
     private int sourceNodeCount = 3;
 
-    @Option(names = "--source-retention", paramLabel = "DURATION", defaultValue = "1h", description = "How long the simulator keeps its change log.")
+    @Option(
+            names = "--source-retention",
+            paramLabel = "DURATION",
+            defaultValue = "1h",
+            description = "How long the simulator keeps its change log.")
     private Duration sourceRetention;
 
     @Override
     public Integer call() throws IOException {
         boolean exists = Files.exists(directory.resolve(ClusterDescriptor.FILE_NAME));
         String rulesText = rulesFile == null ? null : readCheckedRules(rulesFile);
-        LocalCluster cluster = (exists ? LocalCluster.open(directory) : LocalCluster.create(createSettings())).startAllNodes();
+        LocalCluster cluster =
+                (exists ? LocalCluster.open(directory) : LocalCluster.create(createSettings())).startAllNodes();
         try {
             if (rulesText != null) {
                 cluster.getAdmin().deployRules("default", rulesText);
@@ -64,8 +83,12 @@ final class ClusterUpCommand implements Callable<Integer> {
             cluster.close();
             throw e;
         }
-        cluster.getDescriptor().nodes().forEach(node -> System.out.printf("%s  sync %s  admin %s%n", node.id(), node.syncUrl(), node.adminUrl()));
-        System.out.println("The source URI and the admin token are in " + directory.resolve(ClusterDescriptor.FILE_NAME));
+        cluster.getDescriptor()
+                .nodes()
+                .forEach(node ->
+                        System.out.printf("%s  sync %s  admin %s%n", node.id(), node.syncUrl(), node.adminUrl()));
+        System.out.println(
+                "The source URI and the admin token are in " + directory.resolve(ClusterDescriptor.FILE_NAME));
         return 0;
     }
 
@@ -75,8 +98,13 @@ final class ClusterUpCommand implements Callable<Integer> {
         SyncRules rules = SyncRules.compile(text, file.toString(), database);
         if (sourceUri != null) {
             try (Source source = MongoSource.connect(SourceSettings.createDefault(sourceUri, database))) {
-                for (Finding finding : source.checkSource(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))) {
-                    checkArgument(finding.severity() != Finding.Severity.ERROR, "%s Remedy: %s", finding.message(), finding.remedy());
+                for (Finding finding : source.checkSource(
+                        CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))) {
+                    checkArgument(
+                            finding.severity() != Finding.Severity.ERROR,
+                            "%s Remedy: %s",
+                            finding.message(),
+                            finding.remedy());
                 }
             }
         }
@@ -85,11 +113,18 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     private LocalClusterSettings createSettings() {
         checkArgument(nodeCount >= 1 && sourceNodeCount >= 1, "--nodes and --source-nodes must be at least 1.");
-        checkArgument(basePort >= 1 && basePort + 3L * (nodeCount + sourceNodeCount) <= 65_536, "--base-port=%s leaves too few ports.", basePort);
+        checkArgument(
+                basePort >= 1 && basePort + 3L * (nodeCount + sourceNodeCount) <= 65_536,
+                "--base-port=%s leaves too few ports.",
+                basePort);
         SourceBehavior behavior = SourceBehavior.createDefault();
-        var settings = new LocalClusterSettings(directory).setNodeCount(nodeCount).setBasePort(basePort).setDatabase(database)
+        var settings = new LocalClusterSettings(directory)
+                .setNodeCount(nodeCount)
+                .setBasePort(basePort)
+                .setDatabase(database)
                 .setSourceNodes(sourceNodeCount, sourceNodeCount < 3 ? 1 : 3)
-                .setSourceBehavior(behavior.withRetention(sourceRetention.toMillis() / 1000.0, behavior.retentionBytes()));
+                .setSourceBehavior(
+                        behavior.withRetention(sourceRetention.toMillis() / 1000.0, behavior.retentionBytes()));
         return sourceUri == null ? settings : settings.setSourceUri(sourceUri);
     }
 
@@ -98,7 +133,11 @@ final class ClusterUpCommand implements Callable<Integer> {
         JsonNode status = cluster.getAdmin().getStatus();
         while (!cluster.isServing(status)) {
             List<JsonNode> progress = status.findValues("scannedBytes");
-            status = cluster.getAdmin().waitForStatus(STALL_TIMEOUT, next -> cluster.isServing(next) || !next.findValues("scannedBytes").equals(progress));
+            status = cluster.getAdmin()
+                    .waitForStatus(
+                            STALL_TIMEOUT,
+                            next -> cluster.isServing(next)
+                                    || !next.findValues("scannedBytes").equals(progress));
         }
     }
 }

@@ -1,19 +1,27 @@
 package io.sentinelsync.cli;
 
-import io.sentinelsync.server.config.ConfigValues;
-import java.nio.file.NoSuchFileException;
-import io.sentinelsync.cli.rules.RulesCommand;
-import java.time.Duration;
-import java.io.UncheckedIOException;
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
-import io.sentinelsync.bench.cluster.LocalCluster;
 import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.bench.cluster.LocalCluster;
+import io.sentinelsync.cli.rules.RulesCommand;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.server.config.ConfigValues;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
 /** The entry point. Exit status: 0 for success, 1 for a failure, 2 for wrong usage. */
-@Command(name = "sentinel-sync", description = "Replicates a document database to offline clients.", mixinStandardHelpOptions = true, scope = CommandLine.ScopeType.INHERIT, showDefaultValues = true, versionProvider = Main.VersionProvider.class,
+@Command(
+        name = "sentinel-sync",
+        description = "Replicates a document database to offline clients.",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        showDefaultValues = true,
+        versionProvider = Main.VersionProvider.class,
         subcommands = {
             NodeCommand.class,
             ClusterCommand.class,
@@ -34,14 +42,20 @@ public final class Main {
         Long parentPid = Long.getLong(LocalCluster.PARENT_PID_PROPERTY);
         if (parentPid != null) {
             Runnable halt = () -> Runtime.getRuntime().halt(1);
-            ProcessHandle.of(parentPid).ifPresentOrElse(parent -> parent.onExit().thenRun(halt), halt);
+            ProcessHandle.of(parentPid)
+                    .ifPresentOrElse(parent -> parent.onExit().thenRun(halt), halt);
         }
-        System.exit(new CommandLine(new Main()).registerConverter(Duration.class, ConfigValues::parseDuration)
-                .setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler((failure, command, parsed) -> reportFailure(failure, command.getErr())).execute(arguments));
+        System.exit(new CommandLine(new Main())
+                .registerConverter(Duration.class, ConfigValues::parseDuration)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((failure, command, parsed) -> reportFailure(failure, command.getErr()))
+                .execute(arguments));
     }
 
     private static int reportFailure(Exception failure, PrintWriter errors) {
-        Throwable cause = failure instanceof UncheckedIOException ? requireNonNull(failure.getCause()) : ServiceException.unwrapFailure(failure);
+        Throwable cause = failure instanceof UncheckedIOException
+                ? requireNonNull(failure.getCause())
+                : ServiceException.unwrapFailure(failure);
         if (cause instanceof ServiceException coded) {
             errors.printf("error %s: %s%n", coded.getCode(), coded.getMessage());
         } else if (cause instanceof NoSuchFileException) {

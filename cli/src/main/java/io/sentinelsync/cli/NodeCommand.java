@@ -1,31 +1,31 @@
 package io.sentinelsync.cli;
 
-import java.io.IOException;
-import org.slf4j.LoggerFactory;
-import picocli.CommandLine.Spec;
-import io.sentinelsync.bench.cluster.LocalCluster;
-import picocli.CommandLine.Command;
-import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.server.ServiceNode;
-import io.sentinelsync.server.config.NodeConfig;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Option;
-import java.time.Duration;
-import org.slf4j.Logger;
-import io.sentinelsync.bench.cluster.AdminClient;
-import java.util.concurrent.CompletableFuture;
-import io.sentinelsync.core.NodeId;
-import io.sentinelsync.cluster.ClusterError;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import picocli.CommandLine;
-import picocli.CommandLine.Mixin;
-import java.nio.file.Path;
-import java.util.List;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.OutputStreamAppender;
+import io.sentinelsync.bench.cluster.AdminClient;
+import io.sentinelsync.bench.cluster.LocalCluster;
+import io.sentinelsync.cluster.ClusterError;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.server.ServiceNode;
+import io.sentinelsync.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(name = "node", description = "Runs one node with --config, or changes the cluster's nodes.")
 final class NodeCommand implements Callable<Integer> {
@@ -46,8 +46,20 @@ final class NodeCommand implements Callable<Integer> {
     }
 
     @Command(name = "add", description = "Adds a node. Its share of the data moves to it online.")
-    int addNode(@Option(names = "--directory", paramLabel = "DIR", description = "Starts one more process in this local cluster.") @Nullable Path directory,
-            @Option(names = "--config", paramLabel = "FILE", description = "Runs a new node here, which joins through cluster.founders.") @Nullable Path file) throws IOException, InterruptedException {
+    int addNode(
+            @Option(
+                            names = "--directory",
+                            paramLabel = "DIR",
+                            description = "Starts one more process in this local cluster.")
+                    @Nullable
+                    Path directory,
+            @Option(
+                            names = "--config",
+                            paramLabel = "FILE",
+                            description = "Runs a new node here, which joins through cluster.founders.")
+                    @Nullable
+                    Path file)
+            throws IOException, InterruptedException {
         if (directory != null) {
             LocalCluster cluster = LocalCluster.open(directory);
             NodeId nodeId = cluster.addNode();
@@ -59,35 +71,52 @@ final class NodeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("Give --directory or --config.");
         }
         NodeConfig config = NodeConfig.readFile(file, System.getenv());
-        if (config.cluster().initialNodes().stream().allMatch(founder -> founder.id().equals(config.cluster().nodeId()))) {
+        if (config.cluster().initialNodes().stream()
+                .allMatch(founder -> founder.id().equals(config.cluster().nodeId()))) {
             throw new IllegalArgumentException("cluster.founders must list the founders of the cluster to join.");
         }
         return runNode(config);
     }
 
-    @Command(name = "drain", description = "Moves a node's tablets and leadership away for maintenance. It keeps its data.")
-    void drainNode(@Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId) throws IOException {
+    @Command(
+            name = "drain",
+            description = "Moves a node's tablets and leadership away for maintenance. It keeps its data.")
+    void drainNode(
+            @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
+            throws IOException {
         admin.createClient().sendRequest("POST", AdminClient.formatPath("nodes", nodeId, "drain"), null);
     }
 
     @Command(name = "activate", description = "Returns a drained node to service.")
-    void activateNode(@Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId) throws IOException {
+    void activateNode(
+            @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
+            throws IOException {
         admin.createClient().sendRequest("POST", AdminClient.formatPath("nodes", nodeId, "activate"), null);
     }
 
-    @Command(name = "remove", description = "Moves everything off a node, running or not, and returns when it has left the cluster.")
-    void removeNode(@Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId) throws IOException {
+    @Command(
+            name = "remove",
+            description = "Moves everything off a node, running or not, and returns when it has left the cluster.")
+    void removeNode(
+            @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
+            throws IOException {
         AdminClient client = admin.createClient();
         client.sendRequest("POST", AdminClient.formatPath("nodes", nodeId, "remove"), null);
         System.out.printf("Moving the data of %s. This continues if you interrupt the command.%n", nodeId);
-        client.waitForStatus(Duration.ofDays(1), status -> status.path("nodes").valueStream().noneMatch(node -> node.path("id").asText().equals(nodeId)));
+        client.waitForStatus(
+                Duration.ofDays(1),
+                status -> status.path("nodes")
+                        .valueStream()
+                        .noneMatch(node -> node.path("id").asText().equals(nodeId)));
     }
 
     private static int runNode(NodeConfig config) throws InterruptedException {
         configureLogging(config.log());
         ServiceNode node = ServiceNode.start(config, NodeCommand::haltOnFailure);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            CompletableFuture.runAsync(node::close).completeOnTimeout(null, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+            CompletableFuture.runAsync(node::close)
+                    .completeOnTimeout(null, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .join();
             Runtime.getRuntime().halt(0);
         }));
         Thread.currentThread().join();
@@ -97,7 +126,11 @@ final class NodeCommand implements Callable<Integer> {
     /** Skips the graceful stop: state on disk is crash-safe, and a failed service must not run further. */
     private static void haltOnFailure(Throwable failure) {
         ServiceException coded = ServiceException.from(failure);
-        LoggerFactory.getLogger(NodeCommand.class).atError().addKeyValue("code", coded.getCode()).setCause(coded.getCause()).log("The node stops: {}", coded.getMessage());
+        LoggerFactory.getLogger(NodeCommand.class)
+                .atError()
+                .addKeyValue("code", coded.getCode())
+                .setCause(coded.getCause())
+                .log("The node stops: {}", coded.getMessage());
         Runtime.getRuntime().halt(ServiceException.hasCode(failure, ClusterError.NODE_REMOVED) ? 0 : 1);
     }
 

@@ -1,10 +1,11 @@
 package io.sentinelsync.cli;
 
-import picocli.CommandLine.Option;
+import io.sentinelsync.simulator.SimulatorMain;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import java.nio.file.Path;
-import io.sentinelsync.simulator.SimulatorMain;
+import picocli.CommandLine.Option;
+
 @Command(name = "simulator", description = "Runs one node of the simulated source.")
 final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The node's JSON configuration.")
@@ -13,7 +14,7 @@ final class SimulatorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         SimulatorMain.main(new String[] {configFile.toString()});
-        
+
         return 0;
     }
 }

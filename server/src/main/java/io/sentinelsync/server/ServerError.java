@@ -1,8 +1,19 @@
 package io.sentinelsync.server;
 
 import io.sentinelsync.core.ErrorCode;
+
 /** Error and event codes of configuration, the admin API and migrations. */
 public enum ServerError implements ErrorCode {
-    INVALID_CONFIG, UNAUTHORIZED, NOT_FOUND, NODE_STARTING, ADMIN_OVERLOADED,
-    MIGRATION_CONFLICT, RULES_DEPLOYED, RULE_SET_DELETED, MIGRATION_CHANGED, STREAM_RETIRED, STREAM_REBUILT, NODE_LIFECYCLE_CHANGED
+    INVALID_CONFIG,
+    UNAUTHORIZED,
+    NOT_FOUND,
+    NODE_STARTING,
+    ADMIN_OVERLOADED,
+    MIGRATION_CONFLICT,
+    RULES_DEPLOYED,
+    RULE_SET_DELETED,
+    MIGRATION_CHANGED,
+    STREAM_RETIRED,
+    STREAM_REBUILT,
+    NODE_LIFECYCLE_CHANGED
 }

@@ -1,40 +1,39 @@
 package io.sentinelsync.server;
 
-import io.sentinelsync.cluster.ClusterNode;
-import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sentinelsync.cluster.ClusterError;
+import io.sentinelsync.cluster.ClusterNode;
+import io.sentinelsync.cluster.feed.FeedClient;
+import io.sentinelsync.cluster.feed.FeedServer;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayService;
+import io.sentinelsync.replicator.ReplicatorService;
+import io.sentinelsync.sentinel.service.SentinelService;
+import io.sentinelsync.server.admin.AdminRouter;
+import io.sentinelsync.server.admin.AdminRoutes;
+import io.sentinelsync.server.admin.AdminServer;
+import io.sentinelsync.server.config.NodeConfig;
+import io.sentinelsync.server.migration.MigrationController;
+import io.sentinelsync.server.migration.RuleSets;
+import io.sentinelsync.server.status.NodeMetrics;
+import io.sentinelsync.server.status.NodeReporter;
 import io.sentinelsync.server.status.StatusCollector;
-import java.util.function.Consumer;
-import io.sentinelsync.storage.StorageAdmin;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.mongo.MongoSource;
 import io.sentinelsync.storage.PartitionController;
-import io.sentinelsync.server.status.NodeMetrics;
-import org.slf4j.LoggerFactory;
+import io.sentinelsync.storage.StorageAdmin;
 import io.sentinelsync.storage.StorageClient;
-import io.sentinelsync.server.status.NodeReporter;
-import io.sentinelsync.server.config.NodeConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sentinelsync.storage.StorageService;
-import io.sentinelsync.cluster.feed.FeedClient;
-import io.sentinelsync.server.migration.RuleSets;
-import io.sentinelsync.server.admin.AdminRoutes;
-import io.sentinelsync.server.migration.MigrationController;
-import org.slf4j.Logger;
-import java.util.concurrent.CompletableFuture;
-import io.sentinelsync.cluster.rpc.Rpc;
-import io.sentinelsync.cluster.feed.FeedServer;
-import io.sentinelsync.server.admin.AdminRouter;
-import io.sentinelsync.sentinel.service.SentinelService;
-import io.sentinelsync.replicator.ReplicatorService;
-import io.sentinelsync.server.admin.AdminServer;
-import java.util.Deque;
 import java.util.ArrayDeque;
-import io.sentinelsync.cluster.rocks.RocksResources;
-import io.sentinelsync.gateway.GatewayService;
-import io.sentinelsync.cluster.metadata.Role;
-import io.micrometer.core.instrument.Gauge;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One running node: starts its services in dependency order and stops them in reverse. */
 public final class ServiceNode implements AutoCloseable {
@@ -64,7 +63,8 @@ public final class ServiceNode implements AutoCloseable {
     }
 
     private void startServices(NodeConfig config, Consumer<Throwable> onFatalError) {
-        PrometheusMeterRegistry meters = NodeMetrics.createRegistry(config.cluster().dataDirectory());
+        PrometheusMeterRegistry meters =
+                NodeMetrics.createRegistry(config.cluster().dataDirectory());
         var router = new AdminRouter(config.admin().token());
         var routes = new AdminRoutes(router);
         routes.addProcessRoutes(meters);
@@ -72,31 +72,45 @@ public final class ServiceNode implements AutoCloseable {
 
         Source source = addService(MongoSource.connect(config.source()));
         RocksResources rocks = addService(new RocksResources(config.cacheBytes()));
-        ClusterNode cluster = addService(ClusterNode.start(config.cluster(), addService(Rpc.start(config.rpc())), meters, onFatalError));
+        ClusterNode cluster = addService(
+                ClusterNode.start(config.cluster(), addService(Rpc.start(config.rpc())), meters, onFatalError));
         FeedClient feeds = addService(FeedClient.start(cluster));
         SentinelService sentinel = addService(SentinelService.start(cluster, source, config.sentinel()));
         if (config.cluster().roles().contains(Role.STORAGE)) {
             addService(StorageService.start(cluster, feeds, rocks, config.storage()));
         }
         if (config.cluster().roles().contains(Role.REPLICATOR)) {
-            addService(ReplicatorService.start(cluster, source, sentinel, addService(FeedServer.start(cluster)), rocks, config.replicator()));
+            addService(ReplicatorService.start(
+                    cluster, source, sentinel, addService(FeedServer.start(cluster)), rocks, config.replicator()));
         }
         addService(PartitionController.start(cluster, feeds, config.storage()));
         addService(new MigrationController(cluster, feeds, source));
-        GatewayService gateway = config.gateway() == null ? null : addService(GatewayService.start(cluster, feeds, new StorageClient(cluster), sentinel, config.gateway()));
-        NodeReporter reporter = addService(new NodeReporter(cluster, config.cluster().dataDirectory(), gateway, sentinel::getBumpCount));
-        addService(() -> CompletableFuture.allOf(cluster.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain()).join());
+        GatewayService gateway = config.gateway() == null
+                ? null
+                : addService(
+                        GatewayService.start(cluster, feeds, new StorageClient(cluster), sentinel, config.gateway()));
+        NodeReporter reporter = addService(
+                new NodeReporter(cluster, config.cluster().dataDirectory(), gateway, sentinel::getBumpCount));
+        addService(() -> CompletableFuture.allOf(
+                        cluster.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
+                .join());
 
         addService(cluster.getMetadata().subscribe(metadata -> {
             if (metadata.get(NodeRecord.TABLE.getKey(cluster.getNodeId())).isEmpty()) {
-                onFatalError.accept(new ServiceException(ClusterError.NODE_REMOVED, "It was removed from the cluster."));
+                onFatalError.accept(
+                        new ServiceException(ClusterError.NODE_REMOVED, "It was removed from the cluster."));
             }
         }));
 
         var storage = new StorageAdmin(cluster, feeds, config.storage());
         var status = new StatusCollector(cluster, storage, config.sourceRetention());
         routes.addStatusRoutes(cluster, status, sentinel);
-        routes.addRuleSetRoutes(new RuleSets(cluster.getMetadata(), cluster.getEventLog(), config.source().database()), status);
+        routes.addRuleSetRoutes(
+                new RuleSets(
+                        cluster.getMetadata(),
+                        cluster.getEventLog(),
+                        config.source().database()),
+                status);
         routes.addStreamRoutes(cluster, storage);
         routes.addClusterRoutes(cluster, source);
         routes.addProbeRoutes(reporter);

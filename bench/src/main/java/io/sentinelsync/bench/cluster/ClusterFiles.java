@@ -144,7 +144,8 @@ final class ClusterFiles {
         config.putObject("cluster").put("listen", addresses.rpc().toString()).set("founders", founders.deepCopy());
         config.putObject("source").put("uri", cluster.sourceUri()).put("database", cluster.database());
         if (!cluster.sourceNodes().isEmpty() && settings.sourceBehavior.retentionSeconds() > 0) {
-            config.withObjectProperty("source").put("retention", Math.round(settings.sourceBehavior.retentionSeconds() * 1000) + "ms");
+            config.withObjectProperty("source")
+                    .put("retention", Math.round(settings.sourceBehavior.retentionSeconds() * 1000) + "ms");
         }
         config.putObject("gateway")
                 .put("listen", addresses.sync().toString())

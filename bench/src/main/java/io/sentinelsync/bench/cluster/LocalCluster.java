@@ -135,7 +135,10 @@ public final class LocalCluster implements AutoCloseable {
     /** Waits until the service nodes among {@code nodeIds} have joined. Fails with a node's log if one of {@code nodeIds} exits. */
     public void waitUntilJoined(Collection<NodeId> nodeIds) {
         if (!waitUntilJoined(nodeIds, START_TIMEOUT)) {
-            throw new ServiceException(LaunchError.STATUS_TIMEOUT, "nodes=%s have not all joined after %d s. Their logs are in %s.".formatted(nodeIds, START_TIMEOUT.toSeconds(), directory));
+            throw new ServiceException(
+                    LaunchError.STATUS_TIMEOUT,
+                    "nodes=%s have not all joined after %d s. Their logs are in %s."
+                            .formatted(nodeIds, START_TIMEOUT.toSeconds(), directory));
         }
     }
 
@@ -149,7 +152,7 @@ public final class LocalCluster implements AutoCloseable {
                 while (!client.isReachable()) {
                     nodeIds.forEach(this::checkRunning);
                     if (System.nanoTime() - startNanos > timeout.toNanos()) {
- return false;
+                        return false;
                     }
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
                 }

@@ -1,23 +1,26 @@
 package io.sentinelsync.cli.rules;
 
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Parameters;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import picocli.CommandLine.Option;
-import io.sentinelsync.bench.cluster.AdminClient;
-import java.time.Duration;
-import picocli.CommandLine.Command;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sentinelsync.server.migration.RuleSets;
-import java.nio.file.Files;
-import picocli.CommandLine.Mixin;
-import java.util.Optional;
-import io.sentinelsync.core.Json;
-import io.sentinelsync.cli.StatusCommand;
-import java.io.IOException;
+import io.sentinelsync.bench.cluster.AdminClient;
 import io.sentinelsync.cli.AdminOptions;
-@Command(name = "deploy", description = "Builds a stream for FILE beside the current one, moves tablets to it and retires the old one.")
+import io.sentinelsync.cli.StatusCommand;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.server.migration.RuleSets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "deploy",
+        description = "Builds a stream for FILE beside the current one, moves tablets to it and retires the old one.")
 final class RulesDeployCommand implements Callable<Integer> {
     private static final long POLL_INTERVAL_MILLIS = 1000;
     private static final int MAX_STALLED_POLLS = 30;
@@ -31,16 +34,24 @@ final class RulesDeployCommand implements Callable<Integer> {
     @Option(names = "--rule-set", paramLabel = "NAME", description = "The rule set to create or update.")
     private String ruleSet = "default";
 
-    @Option(names = "--audience", description = "The JWT audience that opens the rule set. A new rule set uses its name.")
+    @Option(
+            names = "--audience",
+            description = "The JWT audience that opens the rule set. A new rule set uses its name.")
     private @Nullable String audience;
 
     @Option(names = "--manual", description = "Moves no tablet until `rules migrate` says so.")
     private boolean isManual;
 
-    @Option(names = "--migrate-over", paramLabel = "DURATION", description = "The time to move all tablets. By default 500 move each second.")
+    @Option(
+            names = "--migrate-over",
+            paramLabel = "DURATION",
+            description = "The time to move all tablets. By default 500 move each second.")
     private @Nullable Duration migrationTime;
 
-    @Option(names = "--retire-after", paramLabel = "DURATION", description = "How long a rollback stays possible. By default the migration's duration, and at least 1m.")
+    @Option(
+            names = "--retire-after",
+            paramLabel = "DURATION",
+            description = "How long a rollback stays possible. By default the migration's duration, and at least 1m.")
     private @Nullable Duration retireDelay;
 
     @Option(names = "--no-wait", description = "Returns at once instead of showing progress.")
@@ -49,11 +60,22 @@ final class RulesDeployCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         AdminClient client = admin.createClient();
-        var request = new RuleSets.DeployRequest(Files.readString(file), file.toString(), audience, isManual, RulesCommand.convertToSeconds(migrationTime), RulesCommand.convertToSeconds(retireDelay));
+        var request = new RuleSets.DeployRequest(
+                Files.readString(file),
+                file.toString(),
+                audience,
+                isManual,
+                RulesCommand.convertToSeconds(migrationTime),
+                RulesCommand.convertToSeconds(retireDelay));
         JsonNode result = client.sendRequest("PUT", AdminClient.formatPath("rule-sets", ruleSet), request);
         result.path("warnings").forEach(warning -> System.err.println("warning: " + warning.asText()));
         boolean isChanged = result.path("changed").asBoolean();
-        System.out.printf("%s: rule set %s, version %s, stream %s%n", isChanged ? "Deployed" : "Unchanged", ruleSet, result.path("version"), result.path("streamId").asText());
+        System.out.printf(
+                "%s: rule set %s, version %s, stream %s%n",
+                isChanged ? "Deployed" : "Unchanged",
+                ruleSet,
+                result.path("version"),
+                result.path("streamId").asText());
         return isChanged && !returnsAtOnce ? printProgress(client, result.path("streamId")) : 0;
     }
 
@@ -61,21 +83,27 @@ final class RulesDeployCommand implements Callable<Integer> {
     private static int printProgress(AdminClient client, JsonNode streamId) throws InterruptedException {
         String lastLine = "";
         for (int stalledPolls = 0; stalledPolls < MAX_STALLED_POLLS; Thread.sleep(POLL_INTERVAL_MILLIS)) {
-            JsonNode streams = client.waitForStatus(Duration.ofMinutes(1), status -> true).path("streams");
-            Optional<JsonNode> found = streams.valueStream().filter(stream -> stream.path("id").equals(streamId)).findFirst();
+            JsonNode streams =
+                    client.waitForStatus(Duration.ofMinutes(1), status -> true).path("streams");
+            Optional<JsonNode> found = streams.valueStream()
+                    .filter(stream -> stream.path("id").equals(streamId))
+                    .findFirst();
             if (found.isEmpty() && !streams.findValues("queuedStream").contains(streamId)) {
                 System.err.println("The deployment was aborted or replaced.");
                 return 1;
             }
             JsonNode stream = found.orElseGet(Json.MAPPER::createObjectNode);
             String state = stream.path("state").asText("waiting for the previous migration");
-            String line = state + " " + (state.equals("stalled") ? stream.path("reason").asText() : StatusCommand.formatProgress(stream));
+            String line = state + " "
+                    + (state.equals("stalled") ? stream.path("reason").asText() : StatusCommand.formatProgress(stream));
             if (!line.equals(lastLine)) {
                 System.out.println(line);
             }
             lastLine = line;
             stalledPolls = state.equals("stalled") ? stalledPolls + 1 : 0;
-            if (state.equals("streaming") && stream.path("percent").asDouble() >= stream.at("/migration/targetPercent").asDouble()) {
+            if (state.equals("streaming")
+                    && stream.path("percent").asDouble()
+                            >= stream.at("/migration/targetPercent").asDouble()) {
                 return 0;
             }
         }

@@ -1,12 +1,13 @@
 package io.sentinelsync.server.admin;
 
-import io.sentinelsync.core.ServiceException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.util.Map;
-import io.sentinelsync.core.Json;
-import io.sentinelsync.core.CoreError;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+
 /**
  * An authenticated request.
  *
@@ -24,7 +25,10 @@ public record AdminRequest(Map<String, String> parameters, Bytes body) {
     /** Decodes the JSON body and refuses unknown properties. */
     public <T> T decodeBody(Class<T> type) {
         try {
-            T value = Json.MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).readValue(body.toArray());
+            T value = Json.MAPPER
+                    .readerFor(type)
+                    .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .readValue(body.toArray());
             if (value == null) {
                 throw new ServiceException(CoreError.INVALID_ARGUMENT, "The request body is null.");
             }

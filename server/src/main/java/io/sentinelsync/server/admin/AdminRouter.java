@@ -1,42 +1,66 @@
 package io.sentinelsync.server.admin;
 
-import io.sentinelsync.server.ServerError;
-import org.slf4j.Logger;
-import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.ErrorCode;
-import io.sentinelsync.cluster.ClusterError;
-import io.sentinelsync.rules.RulesError;
-import org.jspecify.annotations.Nullable;
-import io.sentinelsync.core.Json;
-import org.slf4j.LoggerFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.sentinelsync.core.CoreError;
-import io.sentinelsync.core.ServiceException;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.List;
-import java.util.Map;
+
 import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.sentinelsync.cluster.ClusterError;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rules.RulesError;
+import io.sentinelsync.server.ServerError;
 import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Authenticates admin requests and maps them to blocking handlers. Thread-safe. */
 public final class AdminRouter {
     private static final Logger LOG = LoggerFactory.getLogger(AdminRouter.class);
     private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
     private static final Map<ErrorCode, Integer> STATUS_BY_CODE = Map.of(
-            CoreError.INVALID_ARGUMENT, 400, CoreError.UNKNOWN_FORMAT_VERSION, 400, RulesError.INVALID_RULES, 400, ServerError.UNAUTHORIZED, 401,
-            ServerError.NOT_FOUND, 404, ClusterError.NODE_NOT_FOUND, 404, ServerError.MIGRATION_CONFLICT, 409, ClusterError.NODE_REMOVAL_REFUSED, 409, CoreError.MALFORMED_DATA, 400, CoreError.INTERNAL_ERROR, 500);
+            CoreError.INVALID_ARGUMENT,
+            400,
+            CoreError.UNKNOWN_FORMAT_VERSION,
+            400,
+            RulesError.INVALID_RULES,
+            400,
+            ServerError.UNAUTHORIZED,
+            401,
+            ServerError.NOT_FOUND,
+            404,
+            ClusterError.NODE_NOT_FOUND,
+            404,
+            ServerError.MIGRATION_CONFLICT,
+            409,
+            ClusterError.NODE_REMOVAL_REFUSED,
+            409,
+            CoreError.MALFORMED_DATA,
+            400,
+            CoreError.INTERNAL_ERROR,
+            500);
 
     /** A handler's result that is not JSON. */
     public record Response(int status, String contentType, Bytes body) {
         static Response fromFailure(ServiceException failure) {
-            int status = STATUS_BY_CODE.entrySet().stream().filter(entry -> ServiceException.hasCode(failure, entry.getKey())).map(Map.Entry::getValue).findFirst().orElse(503);
-            return fromJson(status, Map.of("error", Map.of("code", failure.getCode(), "message", failure.getMessage())));
+            int status = STATUS_BY_CODE.entrySet().stream()
+                    .filter(entry -> ServiceException.hasCode(failure, entry.getKey()))
+                    .map(Map.Entry::getValue)
+                    .findFirst()
+                    .orElse(503);
+            return fromJson(
+                    status, Map.of("error", Map.of("code", failure.getCode(), "message", failure.getMessage())));
         }
 
         static Response fromJson(int status, Object value) {
@@ -46,7 +70,10 @@ public final class AdminRouter {
 
     private record Route(List<String> segments, boolean isPublic, Function<AdminRequest, ?> handler) {
         boolean matchesPath(List<String> path) {
-            return path.size() == segments.size() && IntStream.range(0, path.size()).allMatch(index -> segments.get(index).startsWith(":") || segments.get(index).equals(path.get(index)));
+            return path.size() == segments.size()
+                    && IntStream.range(0, path.size())
+                            .allMatch(index -> segments.get(index).startsWith(":")
+                                    || segments.get(index).equals(path.get(index)));
         }
     }
 
@@ -91,7 +118,10 @@ public final class AdminRouter {
             return result instanceof Response response ? response : Response.fromJson(200, result);
         } catch (RuntimeException e) {
             Throwable cause = ServiceException.unwrapFailure(e);
-            Response response = Response.fromFailure(cause instanceof IllegalArgumentException ? new ServiceException(CoreError.INVALID_ARGUMENT, String.valueOf(cause.getMessage())) : ServiceException.from(e));
+            Response response = Response.fromFailure(
+                    cause instanceof IllegalArgumentException
+                            ? new ServiceException(CoreError.INVALID_ARGUMENT, String.valueOf(cause.getMessage()))
+                            : ServiceException.from(e));
             if (response.status() == 500) {
                 LOG.error("An admin request failed", e);
             }
@@ -101,14 +131,17 @@ public final class AdminRouter {
 
     private Object invokeRoute(String method, QueryStringDecoder uri, boolean isAuthorized, Bytes body) {
         List<String> path = SEGMENTS.splitToList(method + " " + uri.path());
-        Optional<Route> match = routes.stream().filter(route -> route.matchesPath(path)).findFirst();
+        Optional<Route> match =
+                routes.stream().filter(route -> route.matchesPath(path)).findFirst();
         if (match.isEmpty() && !isComplete) {
             throw new ServiceException(ServerError.NODE_STARTING, "This node has not joined its cluster yet.");
         }
         if (!isAuthorized && !match.map(Route::isPublic).orElse(false)) {
-            throw new ServiceException(ServerError.UNAUTHORIZED, "The header `Authorization: Bearer <admin.token>` is missing or wrong.");
+            throw new ServiceException(
+                    ServerError.UNAUTHORIZED, "The header `Authorization: Bearer <admin.token>` is missing or wrong.");
         }
-        Route route = match.orElseThrow(() -> new ServiceException(ServerError.NOT_FOUND, "No route for %s %s.".formatted(method, uri.path())));
+        Route route = match.orElseThrow(
+                () -> new ServiceException(ServerError.NOT_FOUND, "No route for %s %s.".formatted(method, uri.path())));
         Map<String, String> parameters = new HashMap<>();
         uri.parameters().forEach((name, values) -> parameters.put(name, values.get(0)));
         for (int index = 0; index < path.size(); index++) {

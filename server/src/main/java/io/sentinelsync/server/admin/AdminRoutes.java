@@ -1,34 +1,34 @@
 package io.sentinelsync.server.admin;
 
-import io.sentinelsync.cluster.Membership;
-import io.sentinelsync.cluster.metadata.MetadataBackup;
-import io.sentinelsync.source.SentinelStore;
-import io.sentinelsync.cluster.metadata.NodeLifecycle;
-import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.core.NodeId;
-import io.sentinelsync.server.status.StatusCollector;
-import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.storage.StorageAdmin;
-import io.sentinelsync.core.Bytes;
-import java.io.IOException;
-import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.server.status.NodeReporter;
-import io.sentinelsync.server.ServerError;
+import com.google.common.io.Resources;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.sentinelsync.server.migration.MigrationCommand;
-import java.io.UncheckedIOException;
-import io.sentinelsync.server.migration.RuleSets;
-import io.sentinelsync.replicator.ReplicatorClient;
-import io.sentinelsync.server.status.ClusterStatus;
-import io.sentinelsync.sentinel.service.SentinelService;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.cluster.Membership;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.replicator.ReplicatorClient;
+import io.sentinelsync.sentinel.service.SentinelService;
+import io.sentinelsync.server.ServerError;
+import io.sentinelsync.server.admin.AdminRouter.Response;
+import io.sentinelsync.server.migration.MigrationCommand;
 import io.sentinelsync.server.migration.RuleSetState;
+import io.sentinelsync.server.migration.RuleSets;
+import io.sentinelsync.server.status.ClusterStatus;
+import io.sentinelsync.server.status.NodeReporter;
+import io.sentinelsync.server.status.StatusCollector;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.storage.StorageAdmin;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import com.google.common.io.Resources;
-import io.sentinelsync.server.admin.AdminRouter.Response;
 
 /** The routes of the admin port, which docs/admin-api.md describes. */
 public final class AdminRoutes {
@@ -41,7 +41,9 @@ public final class AdminRoutes {
     /** Adds the routes that work before the node has joined. */
     public void addProcessRoutes(PrometheusMeterRegistry meters) {
         router.addPublicRoute("GET /probes/liveness", request -> Map.of("alive", true));
-        router.addRoute("GET /metrics", request -> new Response(200, "text/plain; version=0.0.4", Bytes.fromUtf8(meters.scrape())));
+        router.addRoute(
+                "GET /metrics",
+                request -> new Response(200, "text/plain; version=0.0.4", Bytes.fromUtf8(meters.scrape())));
         addDashboardFile("", "index.html", "text/html");
         addDashboardFile("dashboard.css", "dashboard.css", "text/css");
         List.of("dashboard.js", "chart.js").forEach(name -> addDashboardFile(name, name, "text/javascript"));
@@ -58,50 +60,84 @@ public final class AdminRoutes {
     public void addStatusRoutes(ClusterContext cluster, StatusCollector status, SentinelService sentinel) {
         router.addRoute("GET /admin/status", request -> status.collectStatus(sentinel.getWriter()));
         router.addRoute("GET /admin/load", request -> status.collectLoadHistory());
-        router.addRoute("GET /admin/events", request -> cluster.getMetadata().getSnapshot().list(ClusterEvent.TABLE));
+        router.addRoute(
+                "GET /admin/events",
+                request -> cluster.getMetadata().getSnapshot().list(ClusterEvent.TABLE));
         router.addRoute("GET /admin/clients", request -> status.inspectUser(request.getParameter("user")));
     }
 
     public void addRuleSetRoutes(RuleSets ruleSets, StatusCollector status) {
         router.addRoute("PUT /admin/rule-sets/:name", request -> {
             String name = request.getParameter("name");
-            int connectionCount = status.collectStatus(null).streams().stream().filter(stream -> stream.ruleSet().equals(name)).mapToInt(ClusterStatus.StreamView::connectionCount).sum();
+            int connectionCount = status.collectStatus(null).streams().stream()
+                    .filter(stream -> stream.ruleSet().equals(name))
+                    .mapToInt(ClusterStatus.StreamView::connectionCount)
+                    .sum();
             return ruleSets.deployRules(name, request.decodeBody(RuleSets.DeployRequest.class), connectionCount);
         });
-        router.addCommand("POST /admin/rule-sets/:name/migration", request -> ruleSets.controlMigration(request.getParameter("name"), request.decodeBody(MigrationCommand.class)));
-        router.addCommand("DELETE /admin/rule-sets/:name", request -> ruleSets.deleteRuleSet(request.getParameter("name")));
+        router.addCommand(
+                "POST /admin/rule-sets/:name/migration",
+                request -> ruleSets.controlMigration(
+                        request.getParameter("name"), request.decodeBody(MigrationCommand.class)));
+        router.addCommand(
+                "DELETE /admin/rule-sets/:name", request -> ruleSets.deleteRuleSet(request.getParameter("name")));
     }
 
     public void addStreamRoutes(ClusterContext cluster, StorageAdmin storage) {
         router.addRoute("GET /admin/streams/:stream", request -> getStream(cluster, request));
-        router.addCommand("POST /admin/streams/:stream/resnapshot", request -> new ReplicatorClient(cluster).requestResnapshot(getStream(cluster, request).id()).join());
-        router.addCommand("POST /admin/streams/:stream/expire-history", request -> storage.expireHistory(getStream(cluster, request).id()).join());
+        router.addCommand(
+                "POST /admin/streams/:stream/resnapshot",
+                request -> new ReplicatorClient(cluster)
+                        .requestResnapshot(getStream(cluster, request).id())
+                        .join());
+        router.addCommand(
+                "POST /admin/streams/:stream/expire-history",
+                request ->
+                        storage.expireHistory(getStream(cluster, request).id()).join());
     }
 
     public void addClusterRoutes(ClusterContext cluster, SentinelStore sentinelStore) {
         Metadata metadata = cluster.getMetadata();
-        Map.of("activate", NodeLifecycle.ACTIVE, "drain", NodeLifecycle.DRAINING, "remove", NodeLifecycle.REMOVING).forEach((action, lifecycle) ->
-            router.addCommand("POST /admin/nodes/:node/" + action, request -> {
-                var nodeId = new NodeId(request.getParameter("node"));
-                Membership.setLifecycle(metadata, nodeId, lifecycle).join();
-                cluster.getEventLog().recordEvent(ServerError.NODE_LIFECYCLE_CHANGED, null, "An operator set nodeId=%s to %s.".formatted(nodeId, lifecycle));
-            }));
-        router.addRoute("GET /admin/metadata", request -> new Response(200, "application/json", MetadataBackup.exportMetadata(metadata.readLatest().exceptionally(noQuorum -> metadata.getSnapshot()).join())));
-        router.addRoute("PUT /admin/metadata", request -> Map.of("restoredRuleSets", MetadataRestore.restoreExport(request.body(), metadata, sentinelStore)));
-
+        Map.of("activate", NodeLifecycle.ACTIVE, "drain", NodeLifecycle.DRAINING, "remove", NodeLifecycle.REMOVING)
+                .forEach((action, lifecycle) -> router.addCommand("POST /admin/nodes/:node/" + action, request -> {
+                    var nodeId = new NodeId(request.getParameter("node"));
+                    Membership.setLifecycle(metadata, nodeId, lifecycle).join();
+                    cluster.getEventLog()
+                            .recordEvent(
+                                    ServerError.NODE_LIFECYCLE_CHANGED,
+                                    null,
+                                    "An operator set nodeId=%s to %s.".formatted(nodeId, lifecycle));
+                }));
+        router.addRoute(
+                "GET /admin/metadata",
+                request -> new Response(
+                        200,
+                        "application/json",
+                        MetadataBackup.exportMetadata(metadata.readLatest()
+                                .exceptionally(noQuorum -> metadata.getSnapshot())
+                                .join())));
+        router.addRoute(
+                "PUT /admin/metadata",
+                request -> Map.of(
+                        "restoredRuleSets", MetadataRestore.restoreExport(request.body(), metadata, sentinelStore)));
     }
 
     /** Resolves the parameter {@code stream}: a stream ID, or a rule set's name for its active stream. */
     private static StreamRecord getStream(ClusterContext cluster, AdminRequest request) {
         String name = request.getParameter("stream");
         MetadataSnapshot metadata = cluster.getMetadata().readLatest().join();
-        return metadata.get(StreamRecord.TABLE.getKey(name)).or(() -> RuleSetState.findIn(metadata, name).map(RuleSetState::active))
-                .orElseThrow(() -> new ServiceException(ServerError.NOT_FOUND, "\"%s\" is neither a stream ID nor a rule set.".formatted(name)));
+        return metadata.get(StreamRecord.TABLE.getKey(name))
+                .or(() -> RuleSetState.findIn(metadata, name).map(RuleSetState::active))
+                .orElseThrow(() -> new ServiceException(
+                        ServerError.NOT_FOUND, "\"%s\" is neither a stream ID nor a rule set.".formatted(name)));
     }
 
     private void addDashboardFile(String path, String fileName, String mediaType) {
         try {
-            var response = new Response(200, mediaType + "; charset=utf-8", Bytes.wrap(Resources.toByteArray(Resources.getResource("dashboard/" + fileName))));
+            var response = new Response(
+                    200,
+                    mediaType + "; charset=utf-8",
+                    Bytes.wrap(Resources.toByteArray(Resources.getResource("dashboard/" + fileName))));
             router.addPublicRoute("GET /" + path, request -> response);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

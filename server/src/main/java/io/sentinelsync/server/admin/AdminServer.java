@@ -1,24 +1,10 @@
 package io.sentinelsync.server.admin;
 
-import io.sentinelsync.server.ServerError;
-import java.util.concurrent.TimeUnit;
-import io.sentinelsync.core.Bytes;
-import java.util.concurrent.RejectedExecutionException;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.channel.SimpleChannelInboundHandler;
-import org.jspecify.annotations.Nullable;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.sentinelsync.cluster.rpc.TlsFiles;
-import io.netty.channel.EventLoopGroup;
-import java.util.concurrent.ExecutorService;
-import io.sentinelsync.core.ServiceException;
-import io.netty.channel.ChannelHandlerContext;
-import io.sentinelsync.core.Address;
-import io.sentinelsync.cluster.rpc.Transports;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -27,9 +13,23 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sentinelsync.cluster.rpc.TlsFiles;
+import io.sentinelsync.cluster.rpc.Transports;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.admin.AdminRouter.Response;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP server of the admin port. */
 public final class AdminServer implements AutoCloseable {
@@ -39,7 +39,13 @@ public final class AdminServer implements AutoCloseable {
     private static final int IDLE_TIMEOUT_SECONDS = 60;
 
     private final EventLoopGroup eventLoops = Transports.createEventLoops("admin-io", 1);
-    private final ExecutorService workers = new ThreadPoolExecutor(0, MAX_CONCURRENT_REQUESTS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new DefaultThreadFactory("admin", true));
+    private final ExecutorService workers = new ThreadPoolExecutor(
+            0,
+            MAX_CONCURRENT_REQUESTS,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("admin", true));
     private final AdminRouter router;
     private int connectionCount;
 
@@ -55,7 +61,13 @@ public final class AdminServer implements AutoCloseable {
             if (sslContext != null) {
                 channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
             }
-            channel.pipeline().addLast(new HttpServerCodec(), new HttpServerKeepAliveHandler(), new HttpObjectAggregator(MAX_REQUEST_BYTES), new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS), new RequestHandler());
+            channel.pipeline()
+                    .addLast(
+                            new HttpServerCodec(),
+                            new HttpServerKeepAliveHandler(),
+                            new HttpObjectAggregator(MAX_REQUEST_BYTES),
+                            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                            new RequestHandler());
         });
     }
 
@@ -82,7 +94,11 @@ public final class AdminServer implements AutoCloseable {
                 isHandling = true;
                 workers.execute(() -> sendResponse(context, router.handleRequest(method, uri, true, body)));
             } catch (RejectedExecutionException e) {
-                sendResponse(context, Response.fromFailure(new ServiceException(ServerError.ADMIN_OVERLOADED, "%d admin requests are in progress.".formatted(MAX_CONCURRENT_REQUESTS))));
+                sendResponse(
+                        context,
+                        Response.fromFailure(new ServiceException(
+                                ServerError.ADMIN_OVERLOADED,
+                                "%d admin requests are in progress.".formatted(MAX_CONCURRENT_REQUESTS))));
             }
         }
 
@@ -100,9 +116,15 @@ public final class AdminServer implements AutoCloseable {
 
         private void sendResponse(ChannelHandlerContext context, Response response) {
             isHandling = false;
-            var message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), Unpooled.wrappedBuffer(response.body().toByteBuffer()));
-            message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType()).setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length())
-                    .set(HttpHeaderNames.CACHE_CONTROL, "no-store").set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
+            var message = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1,
+                    HttpResponseStatus.valueOf(response.status()),
+                    Unpooled.wrappedBuffer(response.body().toByteBuffer()));
+            message.headers()
+                    .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                    .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length())
+                    .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                    .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
             context.writeAndFlush(message);
         }
     }

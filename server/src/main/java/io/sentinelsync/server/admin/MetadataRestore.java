@@ -1,15 +1,16 @@
 package io.sentinelsync.server.admin;
 
-import io.sentinelsync.cluster.metadata.MetadataBackup;
-import java.util.List;
-import io.sentinelsync.source.SentinelStore;
-import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.sentinel.SentinelDocument;
-import io.sentinelsync.core.Bytes;
+import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.source.SentinelStore;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+
 /** Restores a metadata export into a new cluster. */
 final class MetadataRestore {
     private MetadataRestore() {}
@@ -19,19 +20,24 @@ final class MetadataRestore {
         MetadataSnapshot backup = MetadataBackup.parseExport(export);
         SentinelEpoch oldEpoch = backup.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
         // The old cluster can have advanced the sentinel past the exported range.
-        SentinelEpoch aboveOld = SentinelDocument.parse(sentinelStore.readSentinel()) instanceof SentinelDocument sentinel && sentinel.counter() < CheckpointIds.MAX_COUNTER / 2
-                ? oldEpoch.createSuccessor(sentinel.epoch(), sentinel.counter()) : oldEpoch.createSuccessor(0, 0);
+        SentinelEpoch aboveOld =
+                SentinelDocument.parse(sentinelStore.readSentinel()) instanceof SentinelDocument sentinel
+                                && sentinel.counter() < CheckpointIds.MAX_COUNTER / 2
+                        ? oldEpoch.createSuccessor(sentinel.epoch(), sentinel.counter())
+                        : oldEpoch.createSuccessor(0, 0);
         List<String> restoredNames = new CopyOnWriteArrayList<>();
         metadata.update((current, changes) -> {
-            restoredNames.clear();
-            if (restoredNames.addAll(MetadataBackup.restoreRuleSets(backup, current, changes))) {
-                SentinelEpoch epoch = current.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
-                // A new epoch makes running streams re-snapshot, so the cluster that made the export keeps its own.
-                if (epoch.floor() < oldEpoch.floor()) {
-                    changes.put(SentinelEpoch.KEY, epoch.createSuccessor(aboveOld.epoch(), aboveOld.floor()));
-                }
-            }
-        }).join();
+                    restoredNames.clear();
+                    if (restoredNames.addAll(MetadataBackup.restoreRuleSets(backup, current, changes))) {
+                        SentinelEpoch epoch = current.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
+                        // A new epoch makes running streams re-snapshot, so the cluster that made the export keeps its
+                        // own.
+                        if (epoch.floor() < oldEpoch.floor()) {
+                            changes.put(SentinelEpoch.KEY, epoch.createSuccessor(aboveOld.epoch(), aboveOld.floor()));
+                        }
+                    }
+                })
+                .join();
         return restoredNames;
     }
 }

@@ -1,30 +1,31 @@
 package io.sentinelsync.server.config;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import io.sentinelsync.server.ServerError;
 import static java.util.Objects.requireNonNullElse;
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import java.util.ArrayList;
-import io.sentinelsync.core.Json;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import io.sentinelsync.core.ServiceException;
-import java.util.Arrays;
-import java.util.Optional;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
-import io.sentinelsync.core.Address;
-import java.util.stream.Stream;
+
+import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
-import com.google.common.base.CaseFormat;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.server.ServerError;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.text.StringSubstitutor;
 import org.apache.commons.text.similarity.LevenshteinDistance;
+import org.jspecify.annotations.Nullable;
 
 /** One YAML mapping. It records which keys were asked for, so that every other key can be reported as unknown. */
 final class ConfigSection {
@@ -48,7 +49,13 @@ final class ConfigSection {
     }
 
     static ConfigSection createRoot(String fileName, @Nullable Object document, Map<String, String> environment) {
-        return new ConfigSection(fileName, "", document, new StringSubstitutor(environment).setEnableUndefinedVariableException(true).setDisableSubstitutionInValues(true));
+        return new ConfigSection(
+                fileName,
+                "",
+                document,
+                new StringSubstitutor(environment)
+                        .setEnableUndefinedVariableException(true)
+                        .setDisableSubstitutionInValues(true));
     }
 
     boolean isEmpty() {
@@ -61,7 +68,9 @@ final class ConfigSection {
 
     List<ConfigSection> getSections(String key) {
         List<?> elements = getRawList(key);
-        return IntStream.range(0, elements.size()).mapToObj(index -> addChild(key + "[" + index + "]", elements.get(index))).toList();
+        return IntStream.range(0, elements.size())
+                .mapToObj(index -> addChild(key + "[" + index + "]", elements.get(index)))
+                .toList();
     }
 
     <T> Optional<T> findValue(String key, Class<T> type) {
@@ -69,19 +78,32 @@ final class ConfigSection {
     }
 
     <T> T getValue(String key, Class<T> type) {
-        return findValue(key, type).orElseThrow(() -> listUnknownKeys().filter(unknown -> computeDistance(unknown, key) <= MAX_TYPO_DISTANCE).findFirst()
-                .map(this::createUnknownKeyError).orElseGet(() -> createError(key, "This key is required.")));
+        return findValue(key, type)
+                .orElseThrow(() -> listUnknownKeys()
+                        .filter(unknown -> computeDistance(unknown, key) <= MAX_TYPO_DISTANCE)
+                        .findFirst()
+                        .map(this::createUnknownKeyError)
+                        .orElseGet(() -> createError(key, "This key is required.")));
     }
 
     <T> List<T> getValues(String key, Class<T> type) {
-        return getRawList(key).stream().map(element -> convertScalar(key, element, type)).toList();
+        return getRawList(key).stream()
+                .map(element -> convertScalar(key, element, type))
+                .toList();
     }
 
     /** Returns each element as JSON text. An element is a mapping, or a string that already is JSON. */
     List<String> getJsonValues(String key) {
-        return getRawList(key).stream().map(element -> element instanceof Map<?, ?> map
-                ? Json.encode(Maps.transformValues(map, value -> value instanceof String ? convertScalar(key, value, String.class) : value)).toUtf8()
-                : convertScalar(key, element, String.class)).toList();
+        return getRawList(key).stream()
+                .map(element -> element instanceof Map<?, ?> map
+                        ? Json.encode(Maps.transformValues(
+                                        map,
+                                        value -> value instanceof String
+                                                ? convertScalar(key, value, String.class)
+                                                : value))
+                                .toUtf8()
+                        : convertScalar(key, element, String.class))
+                .toList();
     }
 
     /** Returns {@code defaults} with each component replaced whose name, in snake case, is a key of this section. */
@@ -91,10 +113,17 @@ final class ConfigSection {
             List<@Nullable Object> arguments = new ArrayList<>();
             for (RecordComponent component : components) {
                 Object value = component.getAccessor().invoke(defaults);
-                arguments.add(List.of(fixedComponents).contains(component.getName()) ? value : overrideComponent(component, value));
+                arguments.add(
+                        List.of(fixedComponents).contains(component.getName())
+                                ? value
+                                : overrideComponent(component, value));
             }
             @SuppressWarnings("unchecked") // The constructor is that of the class of defaults.
-            T result = (T) defaults.getClass().getConstructor(Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new)).newInstance(arguments.toArray());
+            T result = (T) defaults.getClass()
+                    .getConstructor(Arrays.stream(components)
+                            .map(RecordComponent::getType)
+                            .toArray(Class<?>[]::new))
+                    .newInstance(arguments.toArray());
             return result;
         } catch (InvocationTargetException e) {
             throw createError("", String.valueOf(e.getTargetException().getMessage()));
@@ -117,7 +146,8 @@ final class ConfigSection {
 
     ServiceException createError(String key, String message) {
         String path = CharMatcher.is('.').trimTrailingFrom(prefix + key);
-        return new ServiceException(ServerError.INVALID_CONFIG, "%s: %s%s".formatted(fileName, path.isEmpty() ? "" : path + ": ", message));
+        return new ServiceException(
+                ServerError.INVALID_CONFIG, "%s: %s%s".formatted(fileName, path.isEmpty() ? "" : path + ": ", message));
     }
 
     private Object overrideComponent(RecordComponent component, Object defaultValue) {
@@ -168,6 +198,8 @@ final class ConfigSection {
 
     private static int computeDistance(String first, String second) {
         // An abbreviation, such as data_dir for data_directory, counts as one edit.
-        return second.startsWith(first) ? 1 : LevenshteinDistance.getDefaultInstance().apply(first, second);
+        return second.startsWith(first)
+                ? 1
+                : LevenshteinDistance.getDefaultInstance().apply(first, second);
     }
 }

@@ -1,39 +1,40 @@
 package io.sentinelsync.server.config;
 
-import io.sentinelsync.cluster.ClusterSettings;
-import io.sentinelsync.cluster.rpc.RpcSettings;
-import java.util.function.Function;
-import java.io.InputStream;
-import java.io.IOException;
-import java.net.URI;
-import java.util.Optional;
-import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.cluster.rpc.TlsFiles;
-import io.sentinelsync.source.SourceSettings;
-import io.sentinelsync.gateway.GatewaySettings;
-import io.sentinelsync.server.ServerError;
-import java.net.InetAddress;
-import io.sentinelsync.core.Address;
-import java.util.EnumSet;
-import io.sentinelsync.storage.StorageSettings;
-import java.time.Duration;
-import io.sentinelsync.core.NodeId;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
-import io.sentinelsync.cluster.raft.Member;
-import java.nio.file.Path;
-import io.sentinelsync.sentinel.service.SentinelSettings;
+
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.metadata.Role;
-import java.util.List;
+import io.sentinelsync.cluster.raft.Member;
+import io.sentinelsync.cluster.rpc.RpcSettings;
+import io.sentinelsync.cluster.rpc.TlsFiles;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.replicator.ReplicatorSettings;
-import java.util.Map;
+import io.sentinelsync.sentinel.service.SentinelSettings;
+import io.sentinelsync.server.ServerError;
+import io.sentinelsync.source.SourceSettings;
+import io.sentinelsync.storage.StorageSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
 import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
-import org.slf4j.event.Level;
 
 /**
  * The validated configuration of one node.
@@ -41,7 +42,18 @@ import org.slf4j.event.Level;
  * @param cacheBytes the native memory of all RocksDB databases
  * @param gateway null without the gateway role
  */
-public record NodeConfig(ClusterSettings cluster, RpcSettings rpc, long cacheBytes, SourceSettings source, Optional<Duration> sourceRetention, SentinelSettings sentinel, ReplicatorSettings replicator, StorageSettings storage, @Nullable GatewaySettings gateway, AdminSettings admin, LogSettings log) {
+public record NodeConfig(
+        ClusterSettings cluster,
+        RpcSettings rpc,
+        long cacheBytes,
+        SourceSettings source,
+        Optional<Duration> sourceRetention,
+        SentinelSettings sentinel,
+        ReplicatorSettings replicator,
+        StorageSettings storage,
+        @Nullable GatewaySettings gateway,
+        AdminSettings admin,
+        LogSettings log) {
     private static final int MIN_TOKEN_LENGTH = 16;
 
     public record AdminSettings(Address listen, @Nullable TlsFiles tls, String token) {
@@ -56,7 +68,9 @@ public record NodeConfig(ClusterSettings cluster, RpcSettings rpc, long cacheByt
     /** Reads {@code file} and substitutes {@code ${NAME}} from {@code environment}. */
     public static NodeConfig readFile(Path file, Map<String, String> environment) throws IOException {
         ConfigSection root = ConfigSection.createRoot(file.toString(), loadYaml(file), environment);
-        Map<String, ConfigSection> sections = Maps.toMap(List.of("node", "cluster", "source", "sentinel", "replicator", "storage", "gateway", "admin", "log"), root::getSection);
+        Map<String, ConfigSection> sections = Maps.toMap(
+                List.of("node", "cluster", "source", "sentinel", "replicator", "storage", "gateway", "admin", "log"),
+                root::getSection);
         root.checkOwnKeys();
         NodeConfig config = readSections(name -> requireNonNull(sections.get(name)));
         root.checkAllKeys();
@@ -68,7 +82,15 @@ public record NodeConfig(ClusterSettings cluster, RpcSettings rpc, long cacheByt
             return new Load(LoadSettings.builder().build()).loadFromInputStream(input);
         } catch (MarkedYamlEngineException e) {
             // The exception's own message quotes the line, which can hold a secret.
-            throw new ServiceException(ServerError.INVALID_CONFIG, "%s:%d: %s".formatted(file, e.getProblemMark().map(mark -> mark.getLine() + 1).orElse(1), e.getProblem()));
+            throw new ServiceException(
+                    ServerError.INVALID_CONFIG,
+                    "%s:%d: %s"
+                            .formatted(
+                                    file,
+                                    e.getProblemMark()
+                                            .map(mark -> mark.getLine() + 1)
+                                            .orElse(1),
+                                    e.getProblem()));
         } catch (YamlEngineException e) {
             throw new ServiceException(ServerError.INVALID_CONFIG, "%s: %s".formatted(file, e.getMessage()), e);
         }
@@ -83,13 +105,25 @@ public record NodeConfig(ClusterSettings cluster, RpcSettings rpc, long cacheByt
         ConfigSection gatewaySection = sections.apply("gateway");
         boolean isGateway = cluster.roles().contains(Role.GATEWAY);
         GatewaySettings gateway = isGateway || !gatewaySection.isEmpty() ? readGateway(gatewaySection, database) : null;
-        return new NodeConfig(cluster, rpc,
-                node.findValue("cache_bytes", long.class).orElse(Runtime.getRuntime().maxMemory() / 2),
+        return new NodeConfig(
+                cluster,
+                rpc,
+                node.findValue("cache_bytes", long.class)
+                        .orElse(Runtime.getRuntime().maxMemory() / 2),
                 source.overrideDefaults(SourceSettings.createDefault(source.getValue("uri", String.class), database)),
                 source.findValue("retention", Duration.class),
                 sections.apply("sentinel").overrideDefaults(SentinelSettings.createDefault()),
-                sections.apply("replicator").overrideDefaults(ReplicatorSettings.createDefault(cluster.dataDirectory().resolve("index"), database), "directory", "database"),
-                sections.apply("storage").overrideDefaults(StorageSettings.createDefault(cluster.dataDirectory().resolve("storage")), "directory"),
+                sections.apply("replicator")
+                        .overrideDefaults(
+                                ReplicatorSettings.createDefault(
+                                        cluster.dataDirectory().resolve("index"), database),
+                                "directory",
+                                "database"),
+                sections.apply("storage")
+                        .overrideDefaults(
+                                StorageSettings.createDefault(
+                                        cluster.dataDirectory().resolve("storage")),
+                                "directory"),
                 isGateway ? gateway : null,
                 readAdmin(sections.apply("admin")),
                 sections.apply("log").overrideDefaults(new LogSettings(Level.INFO, false)));
@@ -98,9 +132,17 @@ public record NodeConfig(ClusterSettings cluster, RpcSettings rpc, long cacheByt
     private static ClusterSettings readCluster(ConfigSection node, ConfigSection cluster, Address address) {
         NodeId nodeId = readNodeId(node);
         List<Role> roles = node.getValues("roles", Role.class);
-        List<Member> founders = cluster.getSections("founders").stream().map(founder -> new Member(readNodeId(founder), founder.getValue("address", Address.class))).toList();
-        var defaults = new ClusterSettings(nodeId, node.getValue("data_directory", Path.class), node.findValue("zone", String.class).orElse(ClusterSettings.DEFAULT_ZONE),
-                roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles), founders.isEmpty() ? List.of(new Member(nodeId, address)) : founders, ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT, ClusterSettings.DEFAULT_SETTLE_TIME);
+        List<Member> founders = cluster.getSections("founders").stream()
+                .map(founder -> new Member(readNodeId(founder), founder.getValue("address", Address.class)))
+                .toList();
+        var defaults = new ClusterSettings(
+                nodeId,
+                node.getValue("data_directory", Path.class),
+                node.findValue("zone", String.class).orElse(ClusterSettings.DEFAULT_ZONE),
+                roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles),
+                founders.isEmpty() ? List.of(new Member(nodeId, address)) : founders,
+                ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT,
+                ClusterSettings.DEFAULT_SETTLE_TIME);
         return cluster.overrideDefaults(defaults, "nodeId", "dataDirectory", "zone", "roles", "initialNodes");
     }
 
@@ -111,15 +153,33 @@ public record NodeConfig(ClusterSettings cluster, RpcSettings rpc, long cacheByt
             throw cluster.createError("listen", "The host %s does not resolve.".formatted(listen.host()));
         }
         TlsFiles tls = readTls(cluster, true);
-        Address advertise = listenHost.isAnyLocalAddress() ? cluster.getValue("advertise", Address.class) : cluster.findValue("advertise", Address.class).orElse(listen);
+        Address advertise = listenHost.isAnyLocalAddress()
+                ? cluster.getValue("advertise", Address.class)
+                : cluster.findValue("advertise", Address.class).orElse(listen);
         if (tls == null && !listenHost.isLoopbackAddress()) {
-            throw cluster.createError("tls", "Mutual TLS is required because listen=%s is not loopback. Remedy: create the files with `sentinel-sync certificates`.".formatted(listen));
+            throw cluster.createError(
+                    "tls",
+                    "Mutual TLS is required because listen=%s is not loopback. Remedy: create the files with `sentinel-sync certificates`."
+                            .formatted(listen));
         }
-        return cluster.overrideDefaults(new RpcSettings(listen, advertise, tls, Math.max(2, Runtime.getRuntime().availableProcessors() / 4)), "tls");
+        return cluster.overrideDefaults(
+                new RpcSettings(
+                        listen, advertise, tls, Math.max(2, Runtime.getRuntime().availableProcessors() / 4)),
+                "tls");
     }
 
     private static GatewaySettings readGateway(ConfigSection gateway, String database) {
-        return gateway.overrideDefaults(GatewaySettings.createDefault(gateway.getValue("listen", Address.class), readTls(gateway, false), database, gateway.getJsonValues("inline_keys"), gateway.getValues("jwks_urls", URI.class)), "tls", "database", "inlineKeys", "jwksUrls");
+        return gateway.overrideDefaults(
+                GatewaySettings.createDefault(
+                        gateway.getValue("listen", Address.class),
+                        readTls(gateway, false),
+                        database,
+                        gateway.getJsonValues("inline_keys"),
+                        gateway.getValues("jwks_urls", URI.class)),
+                "tls",
+                "database",
+                "inlineKeys",
+                "jwksUrls");
     }
 
     private static AdminSettings readAdmin(ConfigSection admin) {
@@ -132,7 +192,12 @@ public record NodeConfig(ClusterSettings cluster, RpcSettings rpc, long cacheByt
 
     private static @Nullable TlsFiles readTls(ConfigSection parent, boolean isMutual) {
         ConfigSection tls = parent.getSection("tls");
-        return tls.isEmpty() ? null : new TlsFiles(readFilePath(tls, "certificate"), readFilePath(tls, "key"), isMutual ? readFilePath(tls, "authority") : null);
+        return tls.isEmpty()
+                ? null
+                : new TlsFiles(
+                        readFilePath(tls, "certificate"),
+                        readFilePath(tls, "key"),
+                        isMutual ? readFilePath(tls, "authority") : null);
     }
 
     private static Path readFilePath(ConfigSection section, String key) {

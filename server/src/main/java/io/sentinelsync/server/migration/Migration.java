@@ -1,10 +1,11 @@
 package io.sentinelsync.server.migration;
 
-import org.jspecify.annotations.Nullable;
-import io.sentinelsync.cluster.metadata.MetadataTable;
-import static java.util.Objects.requireNonNullElse;
-import io.sentinelsync.cluster.metadata.StreamRecord;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import io.sentinelsync.cluster.metadata.MetadataTable;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's intent for a rule set that has a candidate stream.
@@ -13,7 +14,12 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param retiresUnused whether the stream without users is retired; only with a target of 0 or 1000
  * @param queued the deployment that starts when this migration ends
  */
-public record Migration(int targetPermille, boolean retiresUnused, boolean paused, Pace pace, @Nullable Deployment queued) {
+public record Migration(
+        int targetPermille,
+        boolean retiresUnused,
+        boolean paused,
+        Pace pace,
+        @Nullable Deployment queued) {
     public static final MetadataTable<Migration> TABLE = new MetadataTable<>("migrations", Migration.class);
     static final int ALL_USERS = 1000;
 
@@ -27,7 +33,11 @@ public record Migration(int targetPermille, boolean retiresUnused, boolean pause
         private static final double TABLETS_PER_SECOND = 500;
 
         public Pace {
-            checkArgument(migrationSeconds >= 0 && retireAfterSeconds >= 0, "migrationSeconds=%s and retireAfterSeconds=%s must not be negative.", migrationSeconds, retireAfterSeconds);
+            checkArgument(
+                    migrationSeconds >= 0 && retireAfterSeconds >= 0,
+                    "migrationSeconds=%s and retireAfterSeconds=%s must not be negative.",
+                    migrationSeconds,
+                    retireAfterSeconds);
         }
 
         /** Each moved tablet downloads its slice again, so the default duration grows with {@code connectionCount}. */
@@ -37,7 +47,9 @@ public record Migration(int targetPermille, boolean retiresUnused, boolean pause
         }
 
         Pace withOverrides(@Nullable Double newMigrationSeconds, @Nullable Double newRetireAfterSeconds) {
-            return new Pace(requireNonNullElse(newMigrationSeconds, migrationSeconds), requireNonNullElse(newRetireAfterSeconds, retireAfterSeconds));
+            return new Pace(
+                    requireNonNullElse(newMigrationSeconds, migrationSeconds),
+                    requireNonNullElse(newRetireAfterSeconds, retireAfterSeconds));
         }
     }
 

@@ -1,11 +1,15 @@
 package io.sentinelsync.server.migration;
 
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
 
 /** An operator's change to a migration. {@code percent} belongs to the action {@code set}. */
-public record MigrationCommand(@Nullable String action, @Nullable Double percent, @Nullable Double migrationSeconds) {
+public record MigrationCommand(
+        @Nullable String action,
+        @Nullable Double percent,
+        @Nullable Double migrationSeconds) {
     Migration applyTo(Migration current) {
         Migration migration = current.withPace(current.pace().withOverrides(migrationSeconds, null));
         return switch (String.valueOf(action)) {
@@ -14,8 +18,13 @@ public record MigrationCommand(@Nullable String action, @Nullable Double percent
             case "resume" -> migration.withPaused(false);
             case "rollback" -> migration.withTarget(0, false);
             case "abort" -> migration.withTarget(0, true).withQueued(null);
-            case "finish" -> migration.withTarget(Migration.ALL_USERS, true).withPace(migration.pace().withOverrides(null, 0.0));
-            default -> throw new IllegalArgumentException("action=%s must be set, pause, resume, rollback, abort or finish.".formatted(action));
+            case "finish" ->
+                migration
+                        .withTarget(Migration.ALL_USERS, true)
+                        .withPace(migration.pace().withOverrides(null, 0.0));
+            default ->
+                throw new IllegalArgumentException(
+                        "action=%s must be set, pause, resume, rollback, abort or finish.".formatted(action));
         };
     }
 

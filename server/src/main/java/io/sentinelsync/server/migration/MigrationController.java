@@ -1,35 +1,35 @@
 package io.sentinelsync.server.migration;
 
-import io.sentinelsync.storage.LostStream;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
-import java.util.Optional;
-import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.replicator.StreamStatus;
-import io.sentinelsync.core.StreamState;
-import java.util.Map;
-import io.sentinelsync.sentinel.SentinelEpoch;
-import java.util.HashMap;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.TimeUnit;
-import io.sentinelsync.source.SentinelStore;
-import java.util.OptionalLong;
-import java.util.concurrent.ScheduledExecutorService;
-import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.server.ServerError;
-import org.slf4j.LoggerFactory;
-import io.sentinelsync.cluster.metadata.StreamPlacement;
-import java.util.List;
-import io.sentinelsync.cluster.feed.Feeds;
-import org.slf4j.Logger;
-import java.security.SecureRandom;
-import io.sentinelsync.core.StreamId;
-import io.sentinelsync.replicator.ReplicatorClient;
-import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.feed.Feeds;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.StreamState;
+import io.sentinelsync.replicator.ReplicatorClient;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.server.ServerError;
+import io.sentinelsync.server.migration.MigrationPlanner.StreamHealth;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.storage.LostStream;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executors;
-import io.sentinelsync.sentinel.SentinelDocument;
-import io.sentinelsync.server.migration.MigrationPlanner.StreamHealth;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** On the coordinator, observes streams and commits each step of {@link MigrationPlanner}. */
 public final class MigrationController implements AutoCloseable {
@@ -42,7 +42,8 @@ public final class MigrationController implements AutoCloseable {
     private final SentinelStore sentinelStore;
     private final SecureRandom random = new SecureRandom();
     private final Map<Set<StreamRecord>, MigrationPlanner> planners = new HashMap<>();
-    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("migration", true));
+    private final ScheduledExecutorService executor =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("migration", true));
 
     public MigrationController(ClusterContext context, Feeds feeds, SentinelStore sentinelStore) {
         this.context = context;
@@ -57,28 +58,37 @@ public final class MigrationController implements AutoCloseable {
     }
 
     private void advanceRuleSets() {
-        List<RuleSetState> ruleSets = context.isCoordinator() ? RuleSetState.listIn(context.getMetadata().getSnapshot()) : List.of();
-        planners.keySet().retainAll(ruleSets.stream().map(RuleSetState::listStreams).toList());
+        List<RuleSetState> ruleSets = context.isCoordinator()
+                ? RuleSetState.listIn(context.getMetadata().getSnapshot())
+                : List.of();
+        planners.keySet()
+                .retainAll(ruleSets.stream().map(RuleSetState::listStreams).toList());
         for (RuleSetState state : ruleSets) {
             try {
                 advanceRuleSet(state);
             } catch (RuntimeException e) {
-                LOG.warn("Retrying a migration step of ruleSet={}: {}", state.getName(), ServiceException.from(e).getMessage());
+                LOG.warn(
+                        "Retrying a migration step of ruleSet={}: {}",
+                        state.getName(),
+                        ServiceException.from(e).getMessage());
             }
         }
     }
 
     private void advanceRuleSet(RuleSetState state) {
-        RuleSetState next = planners.computeIfAbsent(state.listStreams(), streams -> new MigrationPlanner(() -> StreamId.generate(random)))
+        RuleSetState next = planners.computeIfAbsent(
+                        state.listStreams(), streams -> new MigrationPlanner(() -> StreamId.generate(random)))
                 .planStep(state, stream -> observeStream(stream, state.candidate() != null), TICK_MILLIS / 1000.0);
         if (next.equals(state)) {
             return;
         }
-        MetadataSnapshot result = context.getMetadata().update((snapshot, changes) -> {
-            if (RuleSetState.findIn(snapshot, state.getName()).equals(Optional.of(state))) {
-                next.writeTo(snapshot, changes);
-            }
-        }).join();
+        MetadataSnapshot result = context.getMetadata()
+                .update((snapshot, changes) -> {
+                    if (RuleSetState.findIn(snapshot, state.getName()).equals(Optional.of(state))) {
+                        next.writeTo(snapshot, changes);
+                    }
+                })
+                .join();
         if (RuleSetState.findIn(result, state.getName()).equals(Optional.of(next))) {
             recordEvents(state, next, result);
         }
@@ -86,25 +96,44 @@ public final class MigrationController implements AutoCloseable {
 
     private void recordEvents(RuleSetState previous, RuleSetState next, MetadataSnapshot result) {
         if (previous.candidate() == null && next.candidate() != null) {
-            context.getEventLog().recordEvent(ServerError.STREAM_REBUILT, previous.active().id(), "Every copy of some data of ruleSet=%s is lost. Rebuilding it from the source as streamId=%s.".formatted(previous.getName(), next.candidate().stream().id()));
+            context.getEventLog()
+                    .recordEvent(
+                            ServerError.STREAM_REBUILT,
+                            previous.active().id(),
+                            "Every copy of some data of ruleSet=%s is lost. Rebuilding it from the source as streamId=%s."
+                                    .formatted(
+                                            previous.getName(),
+                                            next.candidate().stream().id()));
         }
-        previous.listStreams().stream().filter(stream -> result.get(StreamRecord.TABLE.getKey(stream.id())).isEmpty())
-                .forEach(stream -> context.getEventLog().recordEvent(ServerError.STREAM_RETIRED, stream.id(), "Retired version=%d of ruleSet=%s.".formatted(stream.version(), stream.ruleSet())));
+        previous.listStreams().stream()
+                .filter(stream ->
+                        result.get(StreamRecord.TABLE.getKey(stream.id())).isEmpty())
+                .forEach(stream -> context.getEventLog()
+                        .recordEvent(
+                                ServerError.STREAM_RETIRED,
+                                stream.id(),
+                                "Retired version=%d of ruleSet=%s.".formatted(stream.version(), stream.ruleSet())));
     }
 
     private StreamHealth observeStream(StreamRecord stream, boolean isMigrating) {
         MetadataSnapshot metadata = context.getMetadata().getSnapshot();
-        boolean isLogLost = metadata.get(StreamPlacement.TABLE.getKey(stream.id())).map(StreamPlacement::logLost).orElse(false);
-        boolean isLost = isLogLost || metadata.get(LostStream.TABLE.getKey(stream.id())).isPresent();
+        boolean isLogLost = metadata.get(StreamPlacement.TABLE.getKey(stream.id()))
+                .map(StreamPlacement::logLost)
+                .orElse(false);
+        boolean isLost =
+                isLogLost || metadata.get(LostStream.TABLE.getKey(stream.id())).isPresent();
         if (stream.sealRequested()) {
-            return new StreamHealth(false, isLost, isLogLost ? readSentinelCheckpointId(metadata) : readFinalCheckpointId(stream.id()));
+            return new StreamHealth(
+                    false, isLost, isLogLost ? readSentinelCheckpointId(metadata) : readFinalCheckpointId(stream.id()));
         }
         return new StreamHealth(isMigrating && !isLost && isCurrent(stream.id()), isLost, OptionalLong.empty());
     }
 
     private boolean isCurrent(StreamId streamId) {
         StreamStatus status = new ReplicatorClient(context).getStatus(streamId).join();
-        return status.state() == StreamState.STREAMING && status.checkpointId() > 0 && status.lagMillis() <= MAX_LAG_MILLIS;
+        return status.state() == StreamState.STREAMING
+                && status.checkpointId() > 0
+                && status.lagMillis() <= MAX_LAG_MILLIS;
     }
 
     private OptionalLong readFinalCheckpointId(StreamId streamId) {
@@ -115,7 +144,10 @@ public final class MigrationController implements AutoCloseable {
     /** A stream without a log cannot be sealed, but it published nothing above the sentinel's present value. */
     private OptionalLong readSentinelCheckpointId(MetadataSnapshot metadata) {
         SentinelEpoch epoch = metadata.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
-        return SentinelDocument.parse(sentinelStore.readSentinel()) instanceof SentinelDocument sentinel && sentinel.counter() >= epoch.floor() && sentinel.counter() <= epoch.ceiling()
-                ? OptionalLong.of(sentinel.getCheckpointId()) : OptionalLong.empty();
+        return SentinelDocument.parse(sentinelStore.readSentinel()) instanceof SentinelDocument sentinel
+                        && sentinel.counter() >= epoch.floor()
+                        && sentinel.counter() <= epoch.ceiling()
+                ? OptionalLong.of(sentinel.getCheckpointId())
+                : OptionalLong.empty();
     }
 }

@@ -1,12 +1,12 @@
 package io.sentinelsync.server.migration;
 
-import io.sentinelsync.core.StreamId;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import java.util.OptionalLong;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.server.migration.Migration.Deployment;
 import io.sentinelsync.server.migration.RuleSetState.Candidate;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Advances one rule set's migration: move users, seal the unused stream, drop it. Time only paces these steps, so a
@@ -45,7 +45,12 @@ final class MigrationPlanner {
         if (state.isSealing()) {
             boolean promotes = state.active().sealRequested();
             OptionalLong finalId = (promotes ? activeHealth : candidateHealth).finalCheckpointId();
-            return finalId.isEmpty() ? state : endMigration(state.withActive(promotes ? candidate.stream() : state.active()), migration, finalId.getAsLong());
+            return finalId.isEmpty()
+                    ? state
+                    : endMigration(
+                            state.withActive(promotes ? candidate.stream() : state.active()),
+                            migration,
+                            finalId.getAsLong());
         }
         boolean hasLoss = activeHealth.isLost() || candidateHealth.isLost();
         Migration required = hasLoss ? redirectAfterLoss(candidate, candidateHealth.isLost()) : migration;
@@ -64,11 +69,15 @@ final class MigrationPlanner {
             return state.withCandidate(moveUsers(candidate, distance, elapsedSeconds));
         }
         secondsAtTarget += elapsedSeconds;
-        boolean keepsRollback = movesForward && migration.queued() == null && secondsAtTarget < migration.pace().retireAfterSeconds();
+        boolean keepsRollback = movesForward
+                && migration.queued() == null
+                && secondsAtTarget < migration.pace().retireAfterSeconds();
         if (!migration.retiresUnused() || keepsRollback) {
             return state;
         }
-        return movesForward ? state.withActive(state.active().withSealRequested()) : state.withCandidate(candidate.withSealRequested());
+        return movesForward
+                ? state.withActive(state.active().withSealRequested())
+                : state.withCandidate(candidate.withSealRequested());
     }
 
     /** A loss never promotes rules that the operator holds back: that migration is aborted and the active rules stay. */
@@ -84,18 +93,24 @@ final class MigrationPlanner {
 
     private Candidate moveUsers(Candidate candidate, int distance, double elapsedSeconds) {
         secondsAtTarget = 0;
-        permilleCredit += Migration.ALL_USERS * elapsedSeconds / Math.max(elapsedSeconds, candidate.migration().pace().migrationSeconds());
+        permilleCredit += Migration.ALL_USERS
+                * elapsedSeconds
+                / Math.max(elapsedSeconds, candidate.migration().pace().migrationSeconds());
         int step = Math.min(Math.abs(distance), (int) permilleCredit);
         permilleCredit %= 1;
         return candidate.withPermille(candidate.permille() + Integer.signum(distance) * step);
     }
 
     private static RuleSetState endMigration(RuleSetState state, Migration migration, long finalCheckpointId) {
-        var ended = new RuleSetState(state.audience(), state.active(), null, Math.max(state.floorCheckpointId(), finalCheckpointId));
+        var ended = new RuleSetState(
+                state.audience(), state.active(), null, Math.max(state.floorCheckpointId(), finalCheckpointId));
         return migration.queued() == null ? ended : ended.startMigration(migration.queued());
     }
 
     private Deployment createRebuild(StreamRecord lost) {
-        return new Deployment(new StreamRecord(streamIds.get(), lost.ruleSet(), lost.version() + 1, lost.rulesText(), false), false, REBUILD_PACE);
+        return new Deployment(
+                new StreamRecord(streamIds.get(), lost.ruleSet(), lost.version() + 1, lost.rulesText(), false),
+                false,
+                REBUILD_PACE);
     }
 }

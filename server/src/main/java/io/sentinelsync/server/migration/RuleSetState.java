@@ -1,19 +1,20 @@
 package io.sentinelsync.server.migration;
 
-import org.jspecify.annotations.Nullable;
-import io.sentinelsync.core.StreamId;
 import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import java.util.List;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
-import java.util.Set;
-import io.sentinelsync.cluster.metadata.StreamRecord;
-import java.util.Optional;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.server.migration.Migration.Deployment;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata of one rule set as an immutable value, with its transitions. */
-public record RuleSetState(String audience, StreamRecord active, @Nullable Candidate candidate, long floorCheckpointId) {
+public record RuleSetState(
+        String audience, StreamRecord active, @Nullable Candidate candidate, long floorCheckpointId) {
     /** The stream that a migration moves users to; the shares are those of {@link RuleSetRecord}. */
     public record Candidate(StreamRecord stream, int permille, int highestPermille, Migration migration) {
         Candidate withMigration(Migration newMigration) {
@@ -32,14 +33,26 @@ public record RuleSetState(String audience, StreamRecord active, @Nullable Candi
     public static Optional<RuleSetState> findIn(MetadataSnapshot snapshot, String name) {
         return snapshot.get(RuleSetRecord.TABLE.getKey(name)).map(routing -> {
             StreamId candidateId = routing.candidateStream();
-            Candidate candidate = candidateId == null ? null : new Candidate(snapshot.get(StreamRecord.TABLE.getKey(candidateId)).orElseThrow(),
-                    routing.candidatePermille(), routing.highestPermille(), snapshot.get(Migration.TABLE.getKey(name)).orElseThrow());
-            return new RuleSetState(routing.audience(), snapshot.get(StreamRecord.TABLE.getKey(routing.activeStream())).orElseThrow(), candidate, routing.floorCheckpointId());
+            Candidate candidate = candidateId == null
+                    ? null
+                    : new Candidate(
+                            snapshot.get(StreamRecord.TABLE.getKey(candidateId)).orElseThrow(),
+                            routing.candidatePermille(),
+                            routing.highestPermille(),
+                            snapshot.get(Migration.TABLE.getKey(name)).orElseThrow());
+            return new RuleSetState(
+                    routing.audience(),
+                    snapshot.get(StreamRecord.TABLE.getKey(routing.activeStream()))
+                            .orElseThrow(),
+                    candidate,
+                    routing.floorCheckpointId());
         });
     }
 
     public static List<RuleSetState> listIn(MetadataSnapshot snapshot) {
-        return snapshot.list(RuleSetRecord.TABLE).stream().flatMap(routing -> findIn(snapshot, routing.name()).stream()).toList();
+        return snapshot.list(RuleSetRecord.TABLE).stream()
+                .flatMap(routing -> findIn(snapshot, routing.name()).stream())
+                .toList();
     }
 
     public String getName() {
@@ -60,7 +73,8 @@ public record RuleSetState(String audience, StreamRecord active, @Nullable Candi
 
     /** A sealed stream cannot publish again, so its migration can no longer change direction. */
     boolean isSealing() {
-        return active.sealRequested() || (candidate != null && candidate.stream().sealRequested());
+        return active.sealRequested()
+                || (candidate != null && candidate.stream().sealRequested());
     }
 
     RuleSetState withCandidate(@Nullable Candidate newCandidate) {
@@ -76,7 +90,8 @@ public record RuleSetState(String audience, StreamRecord active, @Nullable Candi
     }
 
     RuleSetState startMigration(Deployment deployment) {
-        var migration = new Migration(deployment.manual() ? 0 : Migration.ALL_USERS, !deployment.manual(), false, deployment.pace(), null);
+        var migration = new Migration(
+                deployment.manual() ? 0 : Migration.ALL_USERS, !deployment.manual(), false, deployment.pace(), null);
         return withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
     }
 
@@ -92,15 +107,29 @@ public record RuleSetState(String audience, StreamRecord active, @Nullable Candi
         if (previous.equals(Optional.of(this))) {
             return;
         }
-        Set<StreamRecord> previousStreams = previous.map(RuleSetState::listStreams).orElse(Set.of());
-        Sets.difference(previousStreams, listStreams()).forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
-        Sets.difference(listStreams(), previousStreams).forEach(stream -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream));
+        Set<StreamRecord> previousStreams =
+                previous.map(RuleSetState::listStreams).orElse(Set.of());
+        Sets.difference(previousStreams, listStreams())
+                .forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
+        Sets.difference(listStreams(), previousStreams)
+                .forEach(stream -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream));
         if (candidate == null) {
             changes.remove(Migration.TABLE.getKey(getName()));
-            changes.put(RuleSetRecord.TABLE.getKey(getName()), new RuleSetRecord(getName(), audience, active.id(), null, 0, 0, floorCheckpointId));
+            changes.put(
+                    RuleSetRecord.TABLE.getKey(getName()),
+                    new RuleSetRecord(getName(), audience, active.id(), null, 0, 0, floorCheckpointId));
         } else {
             changes.put(Migration.TABLE.getKey(getName()), candidate.migration());
-            changes.put(RuleSetRecord.TABLE.getKey(getName()), new RuleSetRecord(getName(), audience, active.id(), candidate.stream().id(), candidate.permille(), candidate.highestPermille(), floorCheckpointId));
+            changes.put(
+                    RuleSetRecord.TABLE.getKey(getName()),
+                    new RuleSetRecord(
+                            getName(),
+                            audience,
+                            active.id(),
+                            candidate.stream().id(),
+                            candidate.permille(),
+                            candidate.highestPermille(),
+                            floorCheckpointId));
         }
     }
 

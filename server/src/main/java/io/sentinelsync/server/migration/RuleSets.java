@@ -1,31 +1,38 @@
 package io.sentinelsync.server.migration;
 
-import org.jspecify.annotations.Nullable;
-import io.sentinelsync.core.StreamId;
-import java.util.List;
-import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
-import io.sentinelsync.cluster.metadata.Metadata;
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
-import io.sentinelsync.cluster.metadata.StreamRecord;
-import java.util.Optional;
+
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.Diagnostic;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.server.ServerError;
-import java.security.SecureRandom;
-import io.sentinelsync.cluster.EventLog;
-import static com.google.common.base.Preconditions.checkArgument;
 import io.sentinelsync.server.migration.Migration.Deployment;
 import io.sentinelsync.server.migration.RuleSetState.Candidate;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to rule sets. Each is one metadata update. Methods block. */
 public final class RuleSets {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
     /** Omitted values take their defaults; {@code audience} defaults to the current one, or the rule set's name. */
-    public record DeployRequest(@Nullable String rules, @Nullable String fileName, @Nullable String audience, boolean manual, @Nullable Double migrationSeconds, @Nullable Double retireAfterSeconds) {}
+    public record DeployRequest(
+            @Nullable String rules,
+            @Nullable String fileName,
+            @Nullable String audience,
+            boolean manual,
+            @Nullable Double migrationSeconds,
+            @Nullable Double retireAfterSeconds) {}
 
     public record DeployResult(StreamId streamId, int version, boolean changed, List<String> warnings) {}
 
@@ -44,40 +51,69 @@ public final class RuleSets {
         checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
         String text = requireNonNullElse(request.rules(), "");
         SyncRules rules = SyncRules.compile(text, requireNonNullElse(request.fileName(), name), database);
-        Optional<StreamRecord> latest = RuleSetState.findIn(metadata.readLatest().join(), name).map(RuleSetState::getLatestVersion);
-        Optional<StreamRecord> unchanged = latest.filter(stream -> SyncRules.compile(stream.rulesText(), name, database).getFingerprint().equals(rules.getFingerprint()));
-        StreamRecord stream = unchanged.orElseGet(() -> new StreamRecord(StreamId.generate(new SecureRandom()), name, latest.map(StreamRecord::version).orElse(0) + 1, text, false));
-        var deployment = new Deployment(stream, request.manual(), Migration.Pace.createDefault(connectionCount).withOverrides(request.migrationSeconds(), request.retireAfterSeconds()));
+        Optional<StreamRecord> latest =
+                RuleSetState.findIn(metadata.readLatest().join(), name).map(RuleSetState::getLatestVersion);
+        Optional<StreamRecord> unchanged = latest.filter(stream -> SyncRules.compile(stream.rulesText(), name, database)
+                .getFingerprint()
+                .equals(rules.getFingerprint()));
+        StreamRecord stream = unchanged.orElseGet(() -> new StreamRecord(
+                StreamId.generate(new SecureRandom()),
+                name,
+                latest.map(StreamRecord::version).orElse(0) + 1,
+                text,
+                false));
+        var deployment = new Deployment(
+                stream,
+                request.manual(),
+                Migration.Pace.createDefault(connectionCount)
+                        .withOverrides(request.migrationSeconds(), request.retireAfterSeconds()));
         metadata.update((snapshot, changes) -> {
-            Optional<RuleSetState> current = RuleSetState.findIn(snapshot, name);
-            if (!current.map(state -> state.getLatestVersion().id()).equals(latest.map(StreamRecord::id))) {
-                throw createConflict(name, "was changed concurrently. Remedy: deploy again.");
-            }
-            RuleSetState next = current.map(state -> unchanged.isPresent() ? state : addDeployment(state, deployment)).orElseGet(() -> new RuleSetState(name, stream, null, 0));
-            String audience = requireNonNullElse(request.audience(), next.audience());
-            checkAudience(snapshot, name, audience);
-            next.withAudience(audience).writeTo(snapshot, changes);
-        }).join();
+                    Optional<RuleSetState> current = RuleSetState.findIn(snapshot, name);
+                    if (!current.map(state -> state.getLatestVersion().id()).equals(latest.map(StreamRecord::id))) {
+                        throw createConflict(name, "was changed concurrently. Remedy: deploy again.");
+                    }
+                    RuleSetState next = current.map(
+                                    state -> unchanged.isPresent() ? state : addDeployment(state, deployment))
+                            .orElseGet(() -> new RuleSetState(name, stream, null, 0));
+                    String audience = requireNonNullElse(request.audience(), next.audience());
+                    checkAudience(snapshot, name, audience);
+                    next.withAudience(audience).writeTo(snapshot, changes);
+                })
+                .join();
         if (unchanged.isEmpty()) {
-            eventLog.recordEvent(ServerError.RULES_DEPLOYED, stream.id(), "Deployed version=%d of ruleSet=%s.".formatted(stream.version(), name));
+            eventLog.recordEvent(
+                    ServerError.RULES_DEPLOYED,
+                    stream.id(),
+                    "Deployed version=%d of ruleSet=%s.".formatted(stream.version(), name));
         }
-        return new DeployResult(stream.id(), stream.version(), unchanged.isEmpty(), rules.getWarnings().stream().map(Diagnostic::toString).toList());
+        return new DeployResult(
+                stream.id(),
+                stream.version(),
+                unchanged.isEmpty(),
+                rules.getWarnings().stream().map(Diagnostic::toString).toList());
     }
 
     public void controlMigration(String name, MigrationCommand command) {
         metadata.update((snapshot, changes) -> {
-            RuleSetState state = getState(snapshot, name);
-            Candidate candidate = state.candidate();
-            if (candidate == null || state.isSealing()) {
-                throw createConflict(name, "has no migration that can still change. Remedy: deploy the rules to serve.");
-            }
-            state.withCandidate(candidate.withMigration(command.applyTo(candidate.migration()))).writeTo(snapshot, changes);
-        }).join();
-        eventLog.recordEvent(ServerError.MIGRATION_CHANGED, null, "Applied action=%s to the migration of ruleSet=%s.".formatted(command.action(), name));
+                    RuleSetState state = getState(snapshot, name);
+                    Candidate candidate = state.candidate();
+                    if (candidate == null || state.isSealing()) {
+                        throw createConflict(
+                                name, "has no migration that can still change. Remedy: deploy the rules to serve.");
+                    }
+                    state.withCandidate(candidate.withMigration(command.applyTo(candidate.migration())))
+                            .writeTo(snapshot, changes);
+                })
+                .join();
+        eventLog.recordEvent(
+                ServerError.MIGRATION_CHANGED,
+                null,
+                "Applied action=%s to the migration of ruleSet=%s.".formatted(command.action(), name));
     }
 
     public void deleteRuleSet(String name) {
-        metadata.update((snapshot, changes) -> getState(snapshot, name).removeFrom(changes)).join();
+        metadata.update((snapshot, changes) -> getState(snapshot, name).removeFrom(changes))
+                .join();
         eventLog.recordEvent(ServerError.RULE_SET_DELETED, null, "Deleted ruleSet=%s.".formatted(name));
     }
 
@@ -87,7 +123,8 @@ public final class RuleSets {
             return state.startMigration(deployment);
         }
         if (!candidate.migration().retiresUnused() || candidate.migration().paused()) {
-            throw createConflict(state.getName(), "has a migration under manual control. Remedy: finish or abort it first.");
+            throw createConflict(
+                    state.getName(), "has a migration under manual control. Remedy: finish or abort it first.");
         }
         return state.withCandidate(candidate.withMigration(candidate.migration().withQueued(deployment)));
     }
@@ -95,12 +132,18 @@ public final class RuleSets {
     private static void checkAudience(MetadataSnapshot snapshot, String name, String audience) {
         checkArgument(!audience.isBlank(), "audience is blank.");
         for (RuleSetRecord other : snapshot.list(RuleSetRecord.TABLE)) {
-            checkArgument(other.name().equals(name) || !other.audience().equals(audience), "audience=%s belongs to ruleSet=%s; one token must not open two rule sets.", audience, other.name());
+            checkArgument(
+                    other.name().equals(name) || !other.audience().equals(audience),
+                    "audience=%s belongs to ruleSet=%s; one token must not open two rule sets.",
+                    audience,
+                    other.name());
         }
     }
 
     private static RuleSetState getState(MetadataSnapshot snapshot, String name) {
-        return RuleSetState.findIn(snapshot, name).orElseThrow(() -> new ServiceException(ServerError.NOT_FOUND, "ruleSet=%s is not deployed.".formatted(name)));
+        return RuleSetState.findIn(snapshot, name)
+                .orElseThrow(() ->
+                        new ServiceException(ServerError.NOT_FOUND, "ruleSet=%s is not deployed.".formatted(name)));
     }
 
     private static ServiceException createConflict(String name, String cause) {

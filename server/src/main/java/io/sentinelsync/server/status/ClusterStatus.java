@@ -1,21 +1,27 @@
 package io.sentinelsync.server.status;
 
-import io.sentinelsync.storage.StorageStatus;
-import io.sentinelsync.replicator.StreamStatus;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.storage.StorageStatus;
 import java.time.Instant;
-import io.sentinelsync.core.Address;
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code GET /admin/status}.
  *
  * @param problems one sentence for each condition that needs attention
  */
-public record ClusterStatus(List<StreamView> streams, List<NodeView> nodes, @Nullable NodeId sentinelWriter, StorageStatus storage, @Nullable Load load, List<String> problems) {
+public record ClusterStatus(
+        List<StreamView> streams,
+        List<NodeView> nodes,
+        @Nullable NodeId sentinelWriter,
+        StorageStatus storage,
+        @Nullable Load load,
+        List<String> problems) {
     /**
      * A stream and its part in its rule set.
      *
@@ -23,9 +29,23 @@ public record ClusterStatus(List<StreamView> streams, List<NodeView> nodes, @Nul
      * @param percent the share of the rule set's users that is routed to it
      * @param tokenExpiresInSeconds null unless the source's retention is configured
      */
-    public record StreamView(@JsonUnwrapped StreamStatus status, String ruleSet, int version, String audience, String role, double percent, int connectionCount, @Nullable Long tokenExpiresInSeconds, @Nullable MigrationView migration) {}
+    public record StreamView(
+            @JsonUnwrapped StreamStatus status,
+            String ruleSet,
+            int version,
+            String audience,
+            String role,
+            double percent,
+            int connectionCount,
+            @Nullable Long tokenExpiresInSeconds,
+            @Nullable MigrationView migration) {}
 
-    public record MigrationView(double targetPercent, boolean paused, boolean retiresUnused, long estimatedRemainingSeconds, @Nullable StreamId queuedStream) {}
+    public record MigrationView(
+            double targetPercent,
+            boolean paused,
+            boolean retiresUnused,
+            long estimatedRemainingSeconds,
+            @Nullable StreamId queuedStream) {}
 
     /**
      * A node.
@@ -33,8 +53,19 @@ public record ClusterStatus(List<StreamView> streams, List<NodeView> nodes, @Nul
      * @param state ready, starting, unreachable, failed, draining or removing
      * @param report null if the node did not answer
      */
-    public record NodeView(NodeId id, Address address, String zone, List<String> roles, String state, @JsonUnwrapped @Nullable NodeReport report) {}
+    public record NodeView(
+            NodeId id,
+            Address address,
+            String zone,
+            List<String> roles,
+            String state,
+            @JsonUnwrapped @Nullable NodeReport report) {}
 
     /** Latencies run from a checkpoint request's arrival to its answer, and are null without confirmations. */
-    public record Load(Instant time, double sentinelWritesPerSecond, double confirmationsPerSecond, @Nullable Double confirmationP50Millis, @Nullable Double confirmationP99Millis) {}
+    public record Load(
+            Instant time,
+            double sentinelWritesPerSecond,
+            double confirmationsPerSecond,
+            @Nullable Double confirmationP50Millis,
+            @Nullable Double confirmationP99Millis) {}
 }

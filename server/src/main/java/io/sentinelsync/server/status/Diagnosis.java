@@ -1,13 +1,13 @@
 package io.sentinelsync.server.status;
 
-import io.sentinelsync.storage.StorageStatus;
+import io.sentinelsync.core.StreamState;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.replicator.StreamStatus;
-import io.sentinelsync.core.StreamState;
-import java.util.List;
-import java.util.ArrayList;
 import io.sentinelsync.server.status.ClusterStatus.NodeView;
 import io.sentinelsync.server.status.ClusterStatus.StreamView;
+import io.sentinelsync.storage.StorageStatus;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Turns status values into the sentences that the command line and the dashboard show. */
 final class Diagnosis {
@@ -20,26 +20,42 @@ final class Diagnosis {
         streams.forEach(stream -> problems.addAll(listStreamProblems(stream)));
         problems.addAll(listNodeProblems(nodes));
         if (storage.underReplicatedPartitionCount() > 0) {
-            problems.add("%d storage partitions have too few reachable copies.".formatted(storage.underReplicatedPartitionCount()));
+            problems.add("%d storage partitions have too few reachable copies."
+                    .formatted(storage.underReplicatedPartitionCount()));
         }
         return problems;
     }
 
     static List<String> explainUser(List<UserInspection> inspections, ClusterStatus status) {
-        List<UserInspection.Connection> connections = inspections.stream().flatMap(node -> node.connections().stream()).toList();
+        List<UserInspection.Connection> connections = inspections.stream()
+                .flatMap(node -> node.connections().stream())
+                .toList();
         List<String> findings = new ArrayList<>();
         if (connections.isEmpty()) {
-            findings.add("The user has no connection to a reachable node. Check the tablet's network, endpoint and token.");
+            findings.add(
+                    "The user has no connection to a reachable node. Check the tablet's network, endpoint and token.");
             findings.addAll(listNodeProblems(status.nodes()));
         }
-        status.streams().stream().filter(stream -> stream.percent() > 0 && (connections.isEmpty() || connections.stream().anyMatch(connection -> connection.ruleSet().equals(stream.ruleSet()))))
+        status.streams().stream()
+                .filter(stream -> stream.percent() > 0
+                        && (connections.isEmpty()
+                                || connections.stream()
+                                        .anyMatch(connection ->
+                                                connection.ruleSet().equals(stream.ruleSet()))))
                 .forEach(stream -> findings.addAll(listStreamProblems(stream)));
-        connections.stream().filter(connection -> !connection.state().equals("current")).forEach(connection -> findings.add("A connection is behind: %s.".formatted(connection.state())));
-        return findings.isEmpty() ? List.of("Every connection is current. If a document is missing, `rules explain` shows why.") : findings;
+        connections.stream()
+                .filter(connection -> !connection.state().equals("current"))
+                .forEach(connection -> findings.add("A connection is behind: %s.".formatted(connection.state())));
+        return findings.isEmpty()
+                ? List.of("Every connection is current. If a document is missing, `rules explain` shows why.")
+                : findings;
     }
 
     private static List<String> listNodeProblems(List<NodeView> nodes) {
-        return nodes.stream().filter(node -> node.report() == null).map(node -> "Node %s is %s.".formatted(node.id(), node.state())).toList();
+        return nodes.stream()
+                .filter(node -> node.report() == null)
+                .map(node -> "Node %s is %s.".formatted(node.id(), node.state()))
+                .toList();
     }
 
     private static List<String> listStreamProblems(StreamView stream) {
@@ -51,8 +67,15 @@ final class Diagnosis {
         } else if (status.lagMillis() > MAX_LAG_MILLIS) {
             problems.add("%s is %d ms behind the source.".formatted(subject, status.lagMillis()));
         }
-        status.rejectedDocuments().stream().findFirst().ifPresent(document -> problems.add(
-                "%s rejects %d documents, such as %s in %s: %s".formatted(subject, status.rejectedDocumentCount(), document.key(), document.collection(), document.cause())));
+        status.rejectedDocuments().stream()
+                .findFirst()
+                .ifPresent(document -> problems.add("%s rejects %d documents, such as %s in %s: %s"
+                        .formatted(
+                                subject,
+                                status.rejectedDocumentCount(),
+                                document.key(),
+                                document.collection(),
+                                document.cause())));
         return problems;
     }
 }

@@ -1,10 +1,11 @@
 package io.sentinelsync.server.status;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.HashMap;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The activity of one node, or the sum over nodes, in one interval.
  *
@@ -21,8 +22,14 @@ record LoadSample(long endSecond, long sentinelWriteCount, Map<Long, Long> confi
     }
 
     ClusterStatus.Load toLoad() {
-        long total = confirmationCounts.values().stream().mapToLong(Long::longValue).sum();
-        return new ClusterStatus.Load(Instant.ofEpochSecond(endSecond), (double) sentinelWriteCount / INTERVAL_SECONDS, (double) total / INTERVAL_SECONDS, findLatencyMillis(0.5 * total), findLatencyMillis(0.99 * total));
+        long total =
+                confirmationCounts.values().stream().mapToLong(Long::longValue).sum();
+        return new ClusterStatus.Load(
+                Instant.ofEpochSecond(endSecond),
+                (double) sentinelWriteCount / INTERVAL_SECONDS,
+                (double) total / INTERVAL_SECONDS,
+                findLatencyMillis(0.5 * total),
+                findLatencyMillis(0.99 * total));
     }
 
     private @Nullable Double findLatencyMillis(double rank) {

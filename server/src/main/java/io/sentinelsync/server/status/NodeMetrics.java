@@ -1,12 +1,6 @@
 package io.sentinelsync.server.status;
 
 import io.micrometer.core.instrument.Gauge;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.IntStream;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -17,13 +11,22 @@ import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Creates a node's meter registry. */
 public final class NodeMetrics {
     /** Eleven bounds in each decade from 0.1 ms to 100 s, among them the targets 50 ms, 250 ms and 2 s. */
-    private static final double[] LATENCY_BOUNDS_NANOS = IntStream.rangeClosed(5, 10).mapToDouble(exponent -> Math.pow(10, exponent))
-            .flatMap(decade -> DoubleStream.of(1, 1.2, 1.5, 1.7, 2, 2.5, 3, 4, 5, 6, 8).map(step -> Math.rint(step * decade))).toArray();
+    private static final double[] LATENCY_BOUNDS_NANOS = IntStream.rangeClosed(5, 10)
+            .mapToDouble(exponent -> Math.pow(10, exponent))
+            .flatMap(decade ->
+                    DoubleStream.of(1, 1.2, 1.5, 1.7, 2, 2.5, 3, 4, 5, 6, 8).map(step -> Math.rint(step * decade)))
+            .toArray();
 
     private NodeMetrics() {}
 
@@ -32,18 +35,35 @@ public final class NodeMetrics {
         registry.config().meterFilter(new MeterFilter() {
             @Override
             public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig config) {
-                return id.getName().contains(".confirmation") ? DistributionStatisticConfig.builder().percentilesHistogram(false).serviceLevelObjectives(LATENCY_BOUNDS_NANOS).build().merge(config) : config;
+                return id.getName().contains(".confirmation")
+                        ? DistributionStatisticConfig.builder()
+                                .percentilesHistogram(false)
+                                .serviceLevelObjectives(LATENCY_BOUNDS_NANOS)
+                                .build()
+                                .merge(config)
+                        : config;
             }
         });
-        List.of(new JvmMemoryMetrics(), new JvmGcMetrics(), new ProcessorMetrics(), new FileDescriptorMetrics(), new DiskSpaceMetrics(dataDirectory.toFile())).forEach(binder -> binder.bindTo(registry));
-        Gauge.builder("process.resident.memory", NodeMetrics::readResidentBytes).baseUnit("bytes").register(registry);
+        List.of(
+                        new JvmMemoryMetrics(),
+                        new JvmGcMetrics(),
+                        new ProcessorMetrics(),
+                        new FileDescriptorMetrics(),
+                        new DiskSpaceMetrics(dataDirectory.toFile()))
+                .forEach(binder -> binder.bindTo(registry));
+        Gauge.builder("process.resident.memory", NodeMetrics::readResidentBytes)
+                .baseUnit("bytes")
+                .register(registry);
         return registry;
     }
 
     /** Returns NaN on a system without Linux's proc file system. */
     private static double readResidentBytes() {
         try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-            return 1024 * lines.filter(line -> line.startsWith("VmRSS:")).mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", ""))).sum();
+            return 1024
+                    * lines.filter(line -> line.startsWith("VmRSS:"))
+                            .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")))
+                            .sum();
         } catch (IOException e) {
             return Double.NaN;
         }

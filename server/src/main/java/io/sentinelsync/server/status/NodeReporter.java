@@ -1,38 +1,42 @@
 package io.sentinelsync.server.status;
 
-import io.sentinelsync.gateway.UserInspection;
 import static java.util.Objects.requireNonNullElse;
-import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
-import java.util.Queue;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.HashMap;
-import io.sentinelsync.gateway.GatewayService;
-import java.util.concurrent.TimeUnit;
-import io.sentinelsync.cluster.rpc.Lane;
-import java.util.List;
-import io.sentinelsync.core.Codec;
-import io.sentinelsync.cluster.ClusterContext;
-import io.sentinelsync.cluster.rpc.Rpc;
-import java.util.concurrent.ScheduledFuture;
-import io.sentinelsync.cluster.rpc.RpcMethod;
+
 import com.google.common.collect.EvictingQueue;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.rpc.Lane;
+import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.gateway.GatewayService;
+import io.sentinelsync.gateway.UserInspection;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers other nodes' questions about this one, and keeps its recent load. */
 public final class NodeReporter implements AutoCloseable {
     record LoadHistory(List<LoadSample> samples) {}
 
-    static final RpcMethod<Boolean, NodeReport> GET_REPORT = new RpcMethod<>("status.getReport", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(NodeReport.class));
+    static final RpcMethod<Boolean, NodeReport> GET_REPORT = new RpcMethod<>(
+            "status.getReport", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(NodeReport.class));
 
     /** The request is the number of most recent samples. */
-    static final RpcMethod<Integer, LoadHistory> GET_LOAD = new RpcMethod<>("status.getLoad", Lane.CONTROL, Codec.ofJson(Integer.class), Codec.ofJson(LoadHistory.class));
+    static final RpcMethod<Integer, LoadHistory> GET_LOAD = new RpcMethod<>(
+            "status.getLoad", Lane.CONTROL, Codec.ofJson(Integer.class), Codec.ofJson(LoadHistory.class));
 
-    static final RpcMethod<String, UserInspection> INSPECT_USER = new RpcMethod<>("status.inspectUser", Lane.CONTROL, Codec.ofJson(String.class), Codec.ofJson(UserInspection.class));
+    static final RpcMethod<String, UserInspection> INSPECT_USER = new RpcMethod<>(
+            "status.inspectUser", Lane.CONTROL, Codec.ofJson(String.class), Codec.ofJson(UserInspection.class));
     static final int MAX_SAMPLE_COUNT = 450;
 
     private final ClusterContext context;
@@ -43,16 +47,30 @@ public final class NodeReporter implements AutoCloseable {
     private final ScheduledFuture<?> timer;
     private long previousWriteCount;
 
-    public NodeReporter(ClusterContext context, Path dataDirectory, @Nullable GatewayService gateway, LongSupplier sentinelWriteCount) {
+    public NodeReporter(
+            ClusterContext context,
+            Path dataDirectory,
+            @Nullable GatewayService gateway,
+            LongSupplier sentinelWriteCount) {
         this.context = context;
         this.gateway = gateway;
         this.sentinelWriteCount = sentinelWriteCount;
         Rpc rpc = context.getRpc();
         rpc.register(GET_REPORT, unused -> CompletableFuture.supplyAsync(() -> createReport(dataDirectory)));
         rpc.register(GET_LOAD, count -> CompletableFuture.completedFuture(getHistory(count)));
-        rpc.register(INSPECT_USER, userId -> gateway != null ? gateway.inspectUser(userId) : CompletableFuture.completedFuture(new UserInspection(context.getNodeId(), List.of(), List.of())));
+        rpc.register(
+                INSPECT_USER,
+                userId -> gateway != null
+                        ? gateway.inspectUser(userId)
+                        : CompletableFuture.completedFuture(
+                                new UserInspection(context.getNodeId(), List.of(), List.of())));
         long intervalMillis = LoadSample.INTERVAL_SECONDS * 1000L;
-        timer = rpc.getEventLoops().scheduleAtFixedRate(this::recordSample, intervalMillis - System.currentTimeMillis() % intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+        timer = rpc.getEventLoops()
+                .scheduleAtFixedRate(
+                        this::recordSample,
+                        intervalMillis - System.currentTimeMillis() % intervalMillis,
+                        intervalMillis,
+                        TimeUnit.MILLISECONDS);
     }
 
     public boolean isReady() {
@@ -65,18 +83,29 @@ public final class NodeReporter implements AutoCloseable {
     }
 
     private NodeReport createReport(Path dataDirectory) {
-        return new NodeReport(isReady(), context.isCoordinator(), ManagementFactory.getRuntimeMXBean().getUptime() / 1000, ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(), dataDirectory.toFile().getUsableSpace(), gateway == null ? null : gateway.getStatistics());
+        return new NodeReport(
+                isReady(),
+                context.isCoordinator(),
+                ManagementFactory.getRuntimeMXBean().getUptime() / 1000,
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(),
+                dataDirectory.toFile().getUsableSpace(),
+                gateway == null ? null : gateway.getStatistics());
     }
 
     private synchronized LoadHistory getHistory(int count) {
-        return new LoadHistory(samples.stream().skip(Math.max(0, samples.size() - count)).toList());
+        return new LoadHistory(
+                samples.stream().skip(Math.max(0, samples.size() - count)).toList());
     }
 
     private synchronized void recordSample() {
         Map<Long, Long> counts = new HashMap<>();
-        Timer confirmations = context.getMeterRegistry().find("sentinelsync.gateway.confirmation").timer();
+        Timer confirmations = context.getMeterRegistry()
+                .find("sentinelsync.gateway.confirmation")
+                .timer();
         long countBelow = 0;
-        for (CountAtBucket bucket : confirmations == null ? new CountAtBucket[0] : confirmations.takeSnapshot().histogramCounts()) {
+        for (CountAtBucket bucket : confirmations == null
+                ? new CountAtBucket[0]
+                : confirmations.takeSnapshot().histogramCounts()) {
             long boundMicros = Math.round(bucket.bucket(TimeUnit.MICROSECONDS));
             long total = (long) bucket.count() - countBelow;
             countBelow += total;
@@ -86,7 +115,8 @@ public final class NodeReporter implements AutoCloseable {
             }
         }
         long writeCount = sentinelWriteCount.getAsLong();
-        long endSecond = Math.round((double) System.currentTimeMillis() / 1000 / LoadSample.INTERVAL_SECONDS) * LoadSample.INTERVAL_SECONDS;
+        long endSecond = Math.round((double) System.currentTimeMillis() / 1000 / LoadSample.INTERVAL_SECONDS)
+                * LoadSample.INTERVAL_SECONDS;
         samples.add(new LoadSample(endSecond, writeCount - previousWriteCount, counts));
         previousWriteCount = writeCount;
     }

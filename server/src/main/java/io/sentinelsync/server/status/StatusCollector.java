@@ -1,37 +1,37 @@
 package io.sentinelsync.server.status;
 
-import io.sentinelsync.storage.StorageAdmin;
-import io.sentinelsync.storage.StorageStatus;
-import io.sentinelsync.gateway.UserInspection;
-import io.sentinelsync.cluster.metadata.NodeLifecycle;
-import java.util.Optional;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
-import java.util.Locale;
-import io.sentinelsync.cluster.metadata.StreamRecord;
-import java.util.concurrent.CompletableFuture;
-import io.sentinelsync.replicator.StreamStatus;
-import io.sentinelsync.cluster.metadata.NodeRecord;
-import org.jspecify.annotations.Nullable;
-import io.sentinelsync.core.NodeId;
-import java.util.Map;
-import io.sentinelsync.server.migration.RuleSetState;
-import io.sentinelsync.cluster.rpc.RpcMethod;
-import io.sentinelsync.server.migration.Migration;
-import java.util.Comparator;
-import java.time.Duration;
-import com.google.common.collect.Maps;
-import java.util.List;
-import java.util.stream.Collectors;
-import io.sentinelsync.replicator.ReplicatorClient;
-import io.sentinelsync.cluster.ClusterContext;
-import java.util.TreeMap;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.gateway.UserInspection;
+import io.sentinelsync.replicator.ReplicatorClient;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.server.migration.Migration;
+import io.sentinelsync.server.migration.RuleSetState;
 import io.sentinelsync.server.status.ClusterStatus.Load;
 import io.sentinelsync.server.status.ClusterStatus.MigrationView;
 import io.sentinelsync.server.status.ClusterStatus.NodeView;
 import io.sentinelsync.server.status.ClusterStatus.StreamView;
+import io.sentinelsync.storage.StorageAdmin;
+import io.sentinelsync.storage.StorageStatus;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Queries all nodes. It works without a quorum, and shows a node that does not answer as unreachable. Methods block. */
 public final class StatusCollector {
@@ -53,15 +53,30 @@ public final class StatusCollector {
     public ClusterStatus collectStatus(@Nullable NodeId sentinelWriter) {
         MetadataSnapshot metadata = context.getMetadata().getSnapshot();
         var replicator = new ReplicatorClient(context);
-        Map<StreamRecord, CompletableFuture<StreamStatus>> statuses = Maps.toMap(metadata.list(StreamRecord.TABLE), stream -> replicator.getStatus(stream.id()));
+        Map<StreamRecord, CompletableFuture<StreamStatus>> statuses =
+                Maps.toMap(metadata.list(StreamRecord.TABLE), stream -> replicator.getStatus(stream.id()));
         CompletableFuture<StorageStatus> storageStatus = storage.readStatus();
         CompletableFuture<List<Load>> load = collectLoad(2);
-        Map<NodeId, NodeReport> reports = callNodes(NodeReporter.GET_REPORT, true).join();
+        Map<NodeId, NodeReport> reports =
+                callNodes(NodeReporter.GET_REPORT, true).join();
         List<StreamView> streams = statuses.entrySet().stream()
-                .map(stream -> describeStream(RuleSetState.findIn(metadata, stream.getKey().ruleSet()).orElseThrow(), stream.getKey(), stream.getValue().join(), reports.values()))
-                .sorted(Comparator.comparing(StreamView::ruleSet).thenComparing(StreamView::role)).toList();
-        List<NodeView> nodes = metadata.list(NodeRecord.TABLE).stream().map(node -> describeNode(node, reports.get(node.id()))).toList();
-        return new ClusterStatus(streams, nodes, sentinelWriter, storageStatus.join(), Iterables.getLast(load.join(), null), Diagnosis.listProblems(streams, nodes, storageStatus.join()));
+                .map(stream -> describeStream(
+                        RuleSetState.findIn(metadata, stream.getKey().ruleSet()).orElseThrow(),
+                        stream.getKey(),
+                        stream.getValue().join(),
+                        reports.values()))
+                .sorted(Comparator.comparing(StreamView::ruleSet).thenComparing(StreamView::role))
+                .toList();
+        List<NodeView> nodes = metadata.list(NodeRecord.TABLE).stream()
+                .map(node -> describeNode(node, reports.get(node.id())))
+                .toList();
+        return new ClusterStatus(
+                streams,
+                nodes,
+                sentinelWriter,
+                storageStatus.join(),
+                Iterables.getLast(load.join(), null),
+                Diagnosis.listProblems(streams, nodes, storageStatus.join()));
     }
 
     public List<Load> collectLoadHistory() {
@@ -69,37 +84,77 @@ public final class StatusCollector {
     }
 
     public UserStatus inspectUser(String userId) {
-        List<UserInspection> inspections = List.copyOf(callNodes(NodeReporter.INSPECT_USER, userId).join().values());
+        List<UserInspection> inspections =
+                List.copyOf(callNodes(NodeReporter.INSPECT_USER, userId).join().values());
         return new UserStatus(inspections, Diagnosis.explainUser(inspections, collectStatus(null)));
     }
 
     private CompletableFuture<List<Load>> collectLoad(int sampleCount) {
-        return callNodes(NodeReporter.GET_LOAD, sampleCount).thenApplyAsync(histories -> histories.values().stream().flatMap(history -> history.samples().stream())
-                .collect(Collectors.toMap(LoadSample::endSecond, sample -> sample, LoadSample::mergeWith, TreeMap::new)).values().stream().map(LoadSample::toLoad).toList());
+        return callNodes(NodeReporter.GET_LOAD, sampleCount)
+                .thenApplyAsync(histories -> histories.values().stream()
+                        .flatMap(history -> history.samples().stream())
+                        .collect(Collectors.toMap(
+                                LoadSample::endSecond, sample -> sample, LoadSample::mergeWith, TreeMap::new))
+                        .values()
+                        .stream()
+                        .map(LoadSample::toLoad)
+                        .toList());
     }
 
     /** Returns the responses of the nodes that answered. */
     private <Q, R> CompletableFuture<Map<NodeId, R>> callNodes(RpcMethod<Q, R> method, Q request) {
         Map<NodeId, R> responses = new ConcurrentHashMap<>();
-        return CompletableFuture.allOf(context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream().filter(node -> context.getLiveness().isAlive(node.id()))
-                        .map(node -> context.getRpc().call(node.address(), method, request, CALL_TIMEOUT).thenAccept(response -> responses.put(node.id(), response))).toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                        .filter(node -> context.getLiveness().isAlive(node.id()))
+                        .map(node -> context.getRpc()
+                                .call(node.address(), method, request, CALL_TIMEOUT)
+                                .thenAccept(response -> responses.put(node.id(), response)))
+                        .toArray(CompletableFuture<?>[]::new))
                 .handle((unused, failure) -> responses);
     }
 
-    private StreamView describeStream(RuleSetState ruleSet, StreamRecord stream, StreamStatus status, Collection<NodeReport> reports) {
+    private StreamView describeStream(
+            RuleSetState ruleSet, StreamRecord stream, StreamStatus status, Collection<NodeReport> reports) {
         RuleSetState.Candidate candidate = ruleSet.candidate();
         boolean isActive = stream.id().equals(ruleSet.active().id());
         int candidatePermille = candidate == null ? 0 : candidate.permille();
-        int connectionCount = reports.stream().mapToInt(report -> report.gateway() == null ? 0 : report.gateway().connectionsByStream().getOrDefault(stream.id().toString(), 0)).sum();
-        return new StreamView(status, stream.ruleSet(), stream.version(), ruleSet.audience(), isActive ? "active" : "candidate", (isActive ? 1000 - candidatePermille : candidatePermille) / 10.0, connectionCount,
-                sourceRetention.filter(retention -> status.leader() != null).map(retention -> Math.max(0, retention.minusMillis(Math.max(status.tokenAgeMillis(), status.lagMillis())).toSeconds())).orElse(null),
+        int connectionCount = reports.stream()
+                .mapToInt(report -> report.gateway() == null
+                        ? 0
+                        : report.gateway()
+                                .connectionsByStream()
+                                .getOrDefault(stream.id().toString(), 0))
+                .sum();
+        return new StreamView(
+                status,
+                stream.ruleSet(),
+                stream.version(),
+                ruleSet.audience(),
+                isActive ? "active" : "candidate",
+                (isActive ? 1000 - candidatePermille : candidatePermille) / 10.0,
+                connectionCount,
+                sourceRetention
+                        .filter(retention -> status.leader() != null)
+                        .map(retention -> Math.max(
+                                0,
+                                retention
+                                        .minusMillis(Math.max(status.tokenAgeMillis(), status.lagMillis()))
+                                        .toSeconds()))
+                        .orElse(null),
                 isActive || candidate == null ? null : describeMigration(candidate));
     }
 
     private static MigrationView describeMigration(RuleSetState.Candidate candidate) {
         Migration migration = candidate.migration();
-        double remainingSeconds = Math.abs(migration.targetPermille() - candidate.permille()) * migration.pace().migrationSeconds() / 1000;
-        return new MigrationView(migration.targetPermille() / 10.0, migration.paused(), migration.retiresUnused(), (long) Math.ceil(remainingSeconds), migration.queued() == null ? null : migration.queued().stream().id());
+        double remainingSeconds = Math.abs(migration.targetPermille() - candidate.permille())
+                * migration.pace().migrationSeconds()
+                / 1000;
+        return new MigrationView(
+                migration.targetPermille() / 10.0,
+                migration.paused(),
+                migration.retiresUnused(),
+                (long) Math.ceil(remainingSeconds),
+                migration.queued() == null ? null : migration.queued().stream().id());
     }
 
     private static NodeView describeNode(NodeRecord node, @Nullable NodeReport report) {
@@ -111,6 +166,14 @@ public final class StatusCollector {
         } else {
             state = report.ready() ? "ready" : "starting";
         }
-        return new NodeView(node.id(), node.address(), node.zone(), node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(), state, report);
+        return new NodeView(
+                node.id(),
+                node.address(),
+                node.zone(),
+                node.roles().stream()
+                        .map(role -> role.name().toLowerCase(Locale.ROOT))
+                        .toList(),
+                state,
+                report);
     }
 }

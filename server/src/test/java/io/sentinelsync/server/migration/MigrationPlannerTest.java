@@ -1,14 +1,15 @@
 package io.sentinelsync.server.migration;
 
-import io.sentinelsync.core.StreamId;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.OptionalLong;
+
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import org.junit.jupiter.api.Test;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.server.migration.MigrationPlanner.StreamHealth;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 class MigrationPlannerTest {
     private static final StreamRecord OLD = new StreamRecord(new StreamId(1), "north", 1, "old rules", false);
@@ -19,7 +20,8 @@ class MigrationPlannerTest {
     private final Set<StreamId> laggingStreams = new HashSet<>();
     private final Set<StreamId> lostStreams = new HashSet<>();
     private boolean sealsComplete = true;
-    private RuleSetState state = new RuleSetState("north", OLD, null, 0).startMigration(new Migration.Deployment(NEW, false, new Migration.Pace(10, 5)));
+    private RuleSetState state = new RuleSetState("north", OLD, null, 0)
+            .startMigration(new Migration.Deployment(NEW, false, new Migration.Pace(10, 5)));
 
     @Test
     void movesUsersAtPaceOnlyWhileCandidateIsCurrent() {
@@ -90,7 +92,8 @@ class MigrationPlannerTest {
         lostStreams.addAll(List.of(OLD.id(), NEW.id()));
         runSeconds(30);
 
-        assertThat(state.listStreams()).containsExactly(new StreamRecord(new StreamId(3), "north", 3, "new rules", false));
+        assertThat(state.listStreams())
+                .containsExactly(new StreamRecord(new StreamId(3), "north", 3, "new rules", false));
     }
 
     @Test
@@ -100,11 +103,14 @@ class MigrationPlannerTest {
         lostStreams.add(OLD.id());
         runSeconds(30);
 
-        assertThat(state.listStreams()).containsExactly(new StreamRecord(new StreamId(3), "north", 2, "old rules", false));
+        assertThat(state.listStreams())
+                .containsExactly(new StreamRecord(new StreamId(3), "north", 2, "old rules", false));
     }
 
     private void applyAction(String action) {
-        state = state.withCandidate(state.candidate().withMigration(new MigrationCommand(action, null, null).applyTo(state.candidate().migration())));
+        state = state.withCandidate(state.candidate()
+                .withMigration(new MigrationCommand(action, null, null)
+                        .applyTo(state.candidate().migration())));
     }
 
     private void runSeconds(int seconds) {
@@ -115,6 +121,9 @@ class MigrationPlannerTest {
 
     private StreamHealth getHealth(StreamRecord stream) {
         boolean isLost = lostStreams.contains(stream.id());
-        return new StreamHealth(!isLost && !laggingStreams.contains(stream.id()), isLost, stream.sealRequested() && sealsComplete ? OptionalLong.of(FINAL_CHECKPOINT_ID) : OptionalLong.empty());
+        return new StreamHealth(
+                !isLost && !laggingStreams.contains(stream.id()),
+                isLost,
+                stream.sealRequested() && sealsComplete ? OptionalLong.of(FINAL_CHECKPOINT_ID) : OptionalLong.empty());
     }
 }
