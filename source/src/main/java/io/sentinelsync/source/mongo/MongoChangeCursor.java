@@ -103,8 +103,8 @@ final class MongoChangeCursor implements ChangeCursor {
             if (event != null) {
                 events.add(event);
             }
-            if (event instanceof SentinelChange) {
-                timeout.recordProgress(System.nanoTime());
+            if (event instanceof SentinelChange sentinel && sentinel.document() != null) {
+                timeout.recordSentinel(sentinel.document().computeHash(), System.nanoTime());
             } else if (event instanceof Discontinuity discontinuity) {
                 // While post-images are disabled a re-snapshot cannot help, so report the remedy instead.
                 catalog.listEntries(filter).forEach(catalog::checkEntry);

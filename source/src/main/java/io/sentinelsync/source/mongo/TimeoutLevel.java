@@ -18,6 +18,8 @@ final class TimeoutLevel {
     private int level;
     private boolean hasTimedOut;
     private long resetAtNanos;
+    private long sentinelHash;
+    private long sentinelHashAtTimeout;
 
     TimeoutLevel(Duration baseTimeout, int minLevel) {
         this.baseTimeout = baseTimeout;
@@ -34,12 +36,16 @@ final class TimeoutLevel {
         return Collections.min(List.of(baseTimeout.dividedBy(4), Duration.ofMillis(250)));
     }
 
-    /** Records a timeout on a server that still answers heartbeats. The first is taken for a frozen socket. */
+    /**
+     * Records a timeout on a server that still answers heartbeats. It is attributed to a frozen socket unless it
+     * repeats after the same sentinel event, as the timeout of a slow event does.
+     */
     synchronized void recordTimeout(long nowNanos) {
-        if (hasTimedOut) {
+        if (hasTimedOut && sentinelHash == sentinelHashAtTimeout) {
             level = Math.min(level + 1, MAX_LEVEL);
         }
         hasTimedOut = true;
+        sentinelHashAtTimeout = sentinelHash;
         // A reopened cursor first repeats the events before the slow one, which must not count as progress.
         resetAtNanos = nowNanos + getTimeout().toNanos();
     }
@@ -48,6 +54,12 @@ final class TimeoutLevel {
         if (level > minLevel && nowNanos - startNanos > computeTimeout(minLevel).toNanos()) {
             resetAtNanos = nowNanos + SLOW_REPLY_MEMORY_NANOS;
         }
+    }
+
+    /** Records the progress of a cursor to the sentinel event whose document has {@code documentHash}. */
+    synchronized void recordSentinel(long documentHash, long nowNanos) {
+        sentinelHash = documentHash;
+        recordProgress(nowNanos);
     }
 
     /** Records work that a retry would not repeat: a sentinel event or a completed query. */

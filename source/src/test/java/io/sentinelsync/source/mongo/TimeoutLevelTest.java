@@ -11,6 +11,16 @@ class TimeoutLevelTest {
     private final TimeoutLevel level = new TimeoutLevel(Duration.ofSeconds(1), 0);
 
     @Test
+    void keepsShortTimeoutWhileCursorAdvancesBetweenFrozenSockets() {
+        for (long sentinelHash = 1; sentinelHash <= 3; sentinelHash++) {
+            level.recordSentinel(sentinelHash, 0);
+            level.recordTimeout(0);
+        }
+
+        assertThat(level.getTimeout()).hasSeconds(1);
+    }
+
+    @Test
     void keepsShortTimeoutAfterSeparateFrozenSockets() {
         level.recordTimeout(0);
         level.recordProgress(SECONDS.toNanos(2));
@@ -23,7 +33,7 @@ class TimeoutLevelTest {
     void outlastsSlowEventAlthoughEachReopenRepeatsSentinel() {
         long nowNanos = 0;
         for (int expectedSeconds : List.of(1, 1, 4, 16)) {
-            level.recordProgress(nowNanos + 1);
+            level.recordSentinel(7, nowNanos + 1);
             assertThat(level.getTimeout()).hasSeconds(expectedSeconds);
             nowNanos += level.getTimeout().toNanos();
             level.recordTimeout(nowNanos);
