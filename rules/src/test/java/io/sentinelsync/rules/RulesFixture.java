@@ -4,12 +4,9 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.rules.explain.JsonDocuments;
 import java.util.List;
 import java.util.Map;
-import org.bson.BsonDocument;
-import org.bson.ByteBuf;
-import org.bson.RawBsonDocument;
-import org.bson.codecs.BsonDocumentCodec;
 
 /** Compiled rules together with the buckets that the inserted documents fill. */
 public final class RulesFixture {
@@ -31,15 +28,6 @@ public final class RulesFixture {
                         .toUtf8();
     }
 
-    public static Bytes encodeDocument(BsonDocument document) {
-        ByteBuf buffer = new RawBsonDocument(document, new BsonDocumentCodec()).getByteBuffer();
-        return Bytes.wrap(buffer.array(), 0, buffer.remaining());
-    }
-
-    public static Bytes encodeDocument(String extendedJson) {
-        return encodeDocument(BsonDocument.parse(extendedJson));
-    }
-
     /** Creates a request from JSON in which single quotes stand for double quotes. */
     public static RequestContext createRequest(String claims, Subscription... subscriptions) {
         return new RequestContext(claims.replace('\'', '"'), "{}", true, List.of(subscriptions));
@@ -55,7 +43,7 @@ public final class RulesFixture {
 
     public void insertDocuments(String collection, String... documents) {
         for (String document : documents) {
-            insertDocument(collection, encodeDocument(document));
+            insertDocument(collection, JsonDocuments.encodeDocument(document));
         }
     }
 

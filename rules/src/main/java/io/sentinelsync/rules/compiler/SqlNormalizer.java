@@ -30,6 +30,11 @@ import net.sf.jsqlparser.parser.TokenMgrException;
 final class SqlNormalizer {
     private static final int MAX_TOKEN_COUNT = 50_000;
     private static final int MAX_NESTING_DEPTH = 24;
+    /** Bounds the depth of the syntax tree, over which the parser recurses. */
+    private static final int MAX_OPERATOR_COUNT = 500;
+
+    private static final Set<String> CHAINABLE_OPERATORS =
+            splitWords("AND OR NOT IN BETWEEN JOIN :: + - * / % || & | << >> &&");
     private static final Set<String> KEYWORDS = splitWords(
             "SELECT FROM WHERE AS JOIN INNER CROSS ON AND OR NOT IN IS ISNULL NOTNULL NULL TRUE FALSE BETWEEN CASE WHEN THEN ELSE END");
     private static final Set<String> SYMBOLS =
@@ -50,6 +55,7 @@ final class SqlNormalizer {
     private final Deque<SqlToken> enclosingTokens = new ArrayDeque<>();
 
     private int index;
+    private int operatorCount;
 
     private SqlNormalizer(List<SqlToken> tokens) {
         this.tokens = tokens;
@@ -164,6 +170,10 @@ final class SqlNormalizer {
             case "(", "[", "CASE" -> enclosingTokens.push(peekToken(-1));
             case ")", "]", "END" -> enclosingTokens.poll();
             default -> {}
+        }
+        if (CHAINABLE_OPERATORS.contains(image) && ++operatorCount > MAX_OPERATOR_COUNT) {
+            throw origin.createError(
+                    "The query exceeds the limit of " + MAX_OPERATOR_COUNT + " operators. Use IN for long lists.");
         }
         if (enclosingTokens.size() > MAX_NESTING_DEPTH) {
             throw origin.createError("The query exceeds the nesting limit of " + MAX_NESTING_DEPTH + " levels.");

@@ -10,6 +10,7 @@ import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.DocumentRejectedException;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.ResolvedBucket;
+import io.sentinelsync.rules.Subscription;
 import io.sentinelsync.rules.SubscriptionReason;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.explain.Explanation.Query;
@@ -124,6 +125,11 @@ public final class RulesExplainer {
                 .toList();
         List<String> errors = new ArrayList<>(loader.getRejections());
         resolution.streams().forEach(stream -> stream.errors().forEach(error -> errors.add(error.message())));
+        request.subscriptions().stream()
+                .map(Subscription::stream)
+                .filter(name -> resolution.streams().stream()
+                        .noneMatch(stream -> stream.name().equals(name)))
+                .forEach(name -> errors.add("The rules have no stream named '%s'.".formatted(name)));
         return new Explanation(buckets, loader.getLookups(), errors, document);
     }
 

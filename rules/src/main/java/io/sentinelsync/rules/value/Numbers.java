@@ -113,7 +113,9 @@ public final class Numbers {
         if (Math.abs(leftDistance) >= Long.SIZE) {
             return leftDistance < 0 && bits.signum() < 0 ? -1L : 0L;
         }
-        return bits.shiftLeft((int) leftDistance).longValue();
+        BigInteger shifted = bits.shiftLeft((int) leftDistance);
+        boolean wraps = leftDistance > 0 || (leftDistance == 0 && isLeftShift);
+        return wraps ? Long.valueOf(shifted.longValue()) : narrowInteger(shifted);
     }
 
     /** Formats as JavaScript does: the shortest digits that round-trip, with no exponent from 1e-6 up to 1e21. */

@@ -56,9 +56,13 @@ public final class TextFunctions {
                 : checkLength(Base64.getEncoder().encodeToString(toBlob(value).toArray()));
     }
 
+    public static boolean isUuid(String text) {
+        return UUID.matcher(text).matches();
+    }
+
     public static Bytes parseUuid(Object value) {
         String text = toText(value);
-        if (!UUID.matcher(text).matches()) {
+        if (!isUuid(text)) {
             throw new EvaluationException("the argument of uuid_blob is not a UUID");
         }
         return Bytes.wrap(HexFormat.of().parseHex(text.replace("-", "")));

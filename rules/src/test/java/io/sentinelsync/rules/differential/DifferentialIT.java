@@ -16,6 +16,7 @@ import io.sentinelsync.rules.DocumentRejectedException;
 import io.sentinelsync.rules.RulesFixture;
 import io.sentinelsync.rules.differential.CaseGenerator.Document;
 import io.sentinelsync.rules.differential.CaseGenerator.TestCase;
+import io.sentinelsync.rules.explain.JsonDocuments;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -125,7 +126,7 @@ class DifferentialIT {
                 fixture.getRules()
                         .evaluateDocument(
                                 documents.get(i).collection(),
-                                RulesFixture.encodeDocument(documents.get(i).json()));
+                                JsonDocuments.encodeDocument(documents.get(i).json()));
             } catch (DocumentRejectedException e) {
                 rejectedIndexes.add(i);
             }

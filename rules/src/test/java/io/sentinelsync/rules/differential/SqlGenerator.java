@@ -127,7 +127,9 @@ final class SqlGenerator {
 
     private String generateSubquery(int subqueryDepth) {
         if (edition == 2) {
-            return "(SELECT %s FROM members WHERE %s = %s AND %s)"
+            // PowerSync matches NULL with NULL in these subqueries.
+
+            return "(SELECT ifnull(%s, 0) FROM members WHERE ifnull(%s, 0) = %s AND %s)"
                     .formatted(
                             generateKey(""),
                             generateKey(""),
