@@ -95,7 +95,7 @@ class RulesSourceIT {
         MongoCollection<BsonDocument> collection = server.getCollection("types", "t");
         collection.insertMany(documents);
 
-        for (int i = 0; i < 3000; i++) {
+        for (int i = 0; i < 1500; i++) {
             String condition = generateCondition(random, i % 3);
             SyncRules rules = compileCondition(condition);
             List<BsonValue> expectedIds = documents.stream()

@@ -1,5 +1,6 @@
 package io.sentinelsync.rules.compiler;
 
+import java.util.stream.Stream;
 import io.sentinelsync.rules.compiler.BoundSelect.Output;
 import io.sentinelsync.rules.plan.Expr;
 import io.sentinelsync.rules.plan.Operator;
@@ -109,12 +110,11 @@ final class QueryPlanner {
                                 .formatted(parameterNames));
             }
             List<Expr> filters = new ArrayList<>(graph.getFilters(primary));
-            // A data query cannot read the request, so these filters are constants.
+            // A data query cannot read the request, so the filters and operands of that group are constants.
             filters.addAll(graph.getFilters(Sources.REQUEST));
             List<Expr> keys = new ArrayList<>();
             for (Expr parameter : parameters) {
-                List<Expr> operands = graph.getOperands(primary).stream()
-                        .filter(graph.getEquivalenceClass(parameter)::contains)
+                List<Expr> operands = Stream.of(primary, Sources.REQUEST).flatMap(group -> graph.getOperands(group).stream()).filter(graph.getEquivalenceClass(parameter)::contains)
                         .toList();
                 keys.add(operands.get(0));
                 operands.stream()

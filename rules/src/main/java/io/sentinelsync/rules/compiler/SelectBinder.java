@@ -136,11 +136,13 @@ final class SelectBinder {
     }
 
     private void bindFromItem(FromItem item, ExpressionBinder expressions) {
-        SqlToken alias = getAliasToken(item.getAlias());
-        if (item instanceof Table table && table.getNameParts().size() <= 2) {
+        if (item instanceof ParenthesedSelect subquery && subquery.getAlias() != null) {
+ addSubquery(query.getToken(subquery.getAlias().getName()), renameColumns(bindSubquery(subquery, null), subquery.getAlias()));
+ return;
+}
+SqlToken alias = getAliasToken(item.getAlias()); if (item instanceof Table table && table.getNameParts().size() <= 2) {
             bindTable(table, alias);
-        } else if (item instanceof ParenthesedSelect subquery && alias != null) {
-            addSubquery(alias, bindSubquery(subquery, null));
+        
         } else if (item instanceof TableFunction tableFunction) {
             Function function = tableFunction.getFunction();
             SqlToken name = query.getToken(function.getName());
@@ -181,7 +183,20 @@ final class SelectBinder {
         }
     }
 
-    private void addSubquery(SqlToken name, BoundSelect subquery) {
+    /** Applies the optional column list of {@code AS name(a, b)}. */
+private BoundSelect renameColumns(BoundSelect subquery, Alias alias) {
+ List<Alias.AliasColumn> columns = alias.getAliasColumns();
+ if (columns == null) { return subquery; }
+ List<Output> outputs = subquery.getOutputs();
+ if (columns.size() != outputs.size() || columns.stream().anyMatch(column -> column.colDataType != null)) {
+  throw query.createError(alias, "The alias must list exactly %d column names".formatted(outputs.size()));
+ }
+ List<Item> items = new ArrayList<>();
+ for (int i = 0; i < columns.size(); i++) { items.add(new Output(query.getToken(columns.get(i).name).getName(), outputs.get(i).value())); }
+ return new BoundSelect(items, subquery.condition(), subquery.aliases());
+}
+
+private void addSubquery(SqlToken name, BoundSelect subquery) {
         scope.addRelation(name, new SubqueryRelation(subquery.getOutputs()));
         conditions.add(subquery.condition());
         aliases.putAll(subquery.aliases());
@@ -189,7 +204,7 @@ final class SelectBinder {
 
     private @Nullable SqlToken getAliasToken(@Nullable Alias alias) {
         if (alias != null && alias.getAliasColumns() != null) {
-            throw query.createError(alias, "An alias cannot have a column list");
+            throw query.createError(alias, "Only the alias of a subquery can have a column list");
         }
         return alias == null ? null : query.getToken(alias.getName());
     }

@@ -39,13 +39,10 @@ public final class Numbers {
 
     /** Returns an integer if {@code real} is integral, otherwise {@code real}. */
     public static Number narrowReal(double real) {
-        if (real != Math.rint(real) || Double.isInfinite(real)) {
-            return real;
-        }
-        if (Math.abs(real) < 0x1p63) {
-            return (long) real;
-        }
-        return narrowInteger(new BigDecimal(real).toBigInteger());
+        if (Math.abs(real) >= 0x1p63 && Double.isFinite(real)) { return narrowInteger(new BigDecimal(real).toBigInteger()); }
+long integer = (long) real;
+if ((double) integer == real) { return integer; }
+return real;
     }
 
     public static Number narrowInteger(BigInteger integer) {

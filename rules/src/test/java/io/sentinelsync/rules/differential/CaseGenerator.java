@@ -118,7 +118,9 @@ public final class CaseGenerator {
         List<Subscription> subscriptions = Stream.generate(() -> new Subscription("s0", generateParameters(), null))
                 .limit(1 + random.nextInt(2))
                 .toList();
-        return new RequestContext(generateParameters(), generateParameters(), random.nextInt(10) != 0, subscriptions);
+        // In edition 2, PowerSync ignores include_defaults for a stream that also has an explicit subscription.
+boolean includeDefaults = edition == 2 || random.nextInt(10) != 0;
+return new RequestContext(generateParameters(), generateParameters(), includeDefaults, subscriptions);
     }
 
     private String generateParameters() {
