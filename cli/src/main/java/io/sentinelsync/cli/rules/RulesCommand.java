@@ -16,6 +16,8 @@ import picocli.CommandLine.Parameters;
         name = "rules",
         description = "Checks and deploys sync rules.",
         subcommands = {
+            RulesValidateCommand.class,
+            RulesExplainCommand.class,
             RulesDeployCommand.class,
         })
 public final class RulesCommand {

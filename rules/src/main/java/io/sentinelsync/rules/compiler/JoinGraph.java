@@ -34,20 +34,28 @@ final class JoinGraph {
                     && call.operator() == Operator.EQUAL
                     && sources.findGroups(term).size() > 1) {
                 addEquality(call.arguments().get(0), call.arguments().get(1));
-            } else if (!addBucketCondition(term)) { filtersByGroup.put(sources.getGroup(term), term);
+            } else if (!addBucketCondition(term)) {
+                filtersByGroup.put(sources.getGroup(term), term);
             }
         }
     }
 
     /** Adds {@code bucket.name = constant} as an equality. A bare {@code bucket.name} is compared with 1. */
-private boolean addBucketCondition(Expr term) {
- List<Expr> operands = term instanceof Expr.Call call && call.operator() == Operator.EQUAL ? call.arguments() : List.of(term, Conditions.TRUE);
- if (operands.stream().filter(operand -> sources.getGroup(operand) == Sources.BUCKET).count() != 1) { return false; }
- addEquality(operands.get(0), operands.get(1));
- return true;
-}
+    private boolean addBucketCondition(Expr term) {
+        List<Expr> operands = term instanceof Expr.Call call && call.operator() == Operator.EQUAL
+                ? call.arguments()
+                : List.of(term, Conditions.TRUE);
+        if (operands.stream()
+                        .filter(operand -> sources.getGroup(operand) == Sources.BUCKET)
+                        .count()
+                != 1) {
+            return false;
+        }
+        addEquality(operands.get(0), operands.get(1));
+        return true;
+    }
 
-/** Adds an equality between expressions of two different groups. */
+    /** Adds an equality between expressions of two different groups. */
     void addEquality(Expr left, Expr right) {
         operandsByGroup.put(sources.getGroup(left), left);
         operandsByGroup.put(sources.getGroup(right), right);

@@ -1,6 +1,5 @@
 package io.sentinelsync.rules.compiler;
 
-import java.util.stream.Stream;
 import io.sentinelsync.rules.compiler.BoundSelect.Output;
 import io.sentinelsync.rules.plan.Expr;
 import io.sentinelsync.rules.plan.Operator;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +114,9 @@ final class QueryPlanner {
             filters.addAll(graph.getFilters(Sources.REQUEST));
             List<Expr> keys = new ArrayList<>();
             for (Expr parameter : parameters) {
-                List<Expr> operands = Stream.of(primary, Sources.REQUEST).flatMap(group -> graph.getOperands(group).stream()).filter(graph.getEquivalenceClass(parameter)::contains)
+                List<Expr> operands = Stream.of(primary, Sources.REQUEST)
+                        .flatMap(group -> graph.getOperands(group).stream())
+                        .filter(graph.getEquivalenceClass(parameter)::contains)
                         .toList();
                 keys.add(operands.get(0));
                 operands.stream()

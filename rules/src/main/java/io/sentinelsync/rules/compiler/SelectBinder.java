@@ -137,12 +137,15 @@ final class SelectBinder {
 
     private void bindFromItem(FromItem item, ExpressionBinder expressions) {
         if (item instanceof ParenthesedSelect subquery && subquery.getAlias() != null) {
- addSubquery(query.getToken(subquery.getAlias().getName()), renameColumns(bindSubquery(subquery, null), subquery.getAlias()));
- return;
-}
-SqlToken alias = getAliasToken(item.getAlias()); if (item instanceof Table table && table.getNameParts().size() <= 2) {
+            addSubquery(
+                    query.getToken(subquery.getAlias().getName()),
+                    renameColumns(bindSubquery(subquery, null), subquery.getAlias()));
+            return;
+        }
+        SqlToken alias = getAliasToken(item.getAlias());
+        if (item instanceof Table table && table.getNameParts().size() <= 2) {
             bindTable(table, alias);
-        
+
         } else if (item instanceof TableFunction tableFunction) {
             Function function = tableFunction.getFunction();
             SqlToken name = query.getToken(function.getName());
@@ -184,19 +187,25 @@ SqlToken alias = getAliasToken(item.getAlias()); if (item instanceof Table table
     }
 
     /** Applies the optional column list of {@code AS name(a, b)}. */
-private BoundSelect renameColumns(BoundSelect subquery, Alias alias) {
- List<Alias.AliasColumn> columns = alias.getAliasColumns();
- if (columns == null) { return subquery; }
- List<Output> outputs = subquery.getOutputs();
- if (columns.size() != outputs.size() || columns.stream().anyMatch(column -> column.colDataType != null)) {
-  throw query.createError(alias, "The alias must list exactly %d column names".formatted(outputs.size()));
- }
- List<Item> items = new ArrayList<>();
- for (int i = 0; i < columns.size(); i++) { items.add(new Output(query.getToken(columns.get(i).name).getName(), outputs.get(i).value())); }
- return new BoundSelect(items, subquery.condition(), subquery.aliases());
-}
+    private BoundSelect renameColumns(BoundSelect subquery, Alias alias) {
+        List<Alias.AliasColumn> columns = alias.getAliasColumns();
+        if (columns == null) {
+            return subquery;
+        }
+        List<Output> outputs = subquery.getOutputs();
+        if (columns.size() != outputs.size() || columns.stream().anyMatch(column -> column.colDataType != null)) {
+            throw query.createError(alias, "The alias must list exactly %d column names".formatted(outputs.size()));
+        }
+        List<Item> items = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            items.add(new Output(
+                    query.getToken(columns.get(i).name).getName(),
+                    outputs.get(i).value()));
+        }
+        return new BoundSelect(items, subquery.condition(), subquery.aliases());
+    }
 
-private void addSubquery(SqlToken name, BoundSelect subquery) {
+    private void addSubquery(SqlToken name, BoundSelect subquery) {
         scope.addRelation(name, new SubqueryRelation(subquery.getOutputs()));
         conditions.add(subquery.condition());
         aliases.putAll(subquery.aliases());

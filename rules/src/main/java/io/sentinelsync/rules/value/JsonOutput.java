@@ -153,34 +153,38 @@ public final class JsonOutput {
     /** Writes the escaped range, and returns whether it is ASCII. */
     private boolean writeContent(byte[] utf8, int start, int end) {
         int index = copyPlainWords(utf8, start, end);
-return index == end || writeEscapedContent(utf8, index, end);
-}
+        return index == end || writeEscapedContent(utf8, index, end);
+    }
 
-/**
- * Copies word by word up to the first escaped or non-ASCII byte, and returns the index reached. The last
- * word may extend past {@code end}, so a short string takes no per-byte loop; later writes replace the excess.
- */
-private int copyPlainWords(byte[] utf8, int start, int end) {
- byte[] target = buffer;
- int distance = size - start;
- if (end > utf8.length - Long.BYTES || end + distance > target.length - Long.BYTES) { return start; }
- int index = start;
- for (; index < end; index += Long.BYTES) {
-   long word = (long) WORDS.get(utf8, index);
-   WORDS.set(target, index + distance, word);
-   long specialBytes = findEscapedBytes(word) | (word & HIGH_BITS);
-   if (specialBytes != 0) {
-     index += Long.numberOfTrailingZeros(specialBytes) / Byte.SIZE;
-     break;
-   }
- }
- index = Math.min(index, end);
- size = index + distance;
- return index;
-}
+    /**
+     * Copies word by word up to the first escaped or non-ASCII byte, and returns the index reached. The last
+     * word may extend past {@code end}, so a short string takes no per-byte loop; later writes replace the excess.
+     */
+    private int copyPlainWords(byte[] utf8, int start, int end) {
+        byte[] target = buffer;
+        int distance = size - start;
+        if (end > utf8.length - Long.BYTES || end + distance > target.length - Long.BYTES) {
+            return start;
+        }
+        int index = start;
+        for (; index < end; index += Long.BYTES) {
+            long word = (long) WORDS.get(utf8, index);
+            WORDS.set(target, index + distance, word);
+            long specialBytes = findEscapedBytes(word) | (word & HIGH_BITS);
+            if (specialBytes != 0) {
+                index += Long.numberOfTrailingZeros(specialBytes) / Byte.SIZE;
+                break;
+            }
+        }
+        index = Math.min(index, end);
+        size = index + distance;
+        return index;
+    }
 
-private boolean writeEscapedContent(byte[] utf8, int start, int end) {
-long seenBits = 0; int unwrittenStart = start; int index = start;
+    private boolean writeEscapedContent(byte[] utf8, int start, int end) {
+        long seenBits = 0;
+        int unwrittenStart = start;
+        int index = start;
         while (index < end) {
             if (end - index >= Long.BYTES) {
                 long word = (long) WORDS.get(utf8, index);
@@ -203,7 +207,7 @@ long seenBits = 0; int unwrittenStart = start; int index = start;
     }
 
     /** Returns a word whose lowest set bit is in the first byte that needs an escape, or zero if none does. */
-private static long findEscapedBytes(long word) {
+    private static long findEscapedBytes(long word) {
         long controls = word - LOW_BITS * ' ';
         long quotes = (word ^ (LOW_BITS * '"')) - LOW_BITS;
         long backslashes = (word ^ (LOW_BITS * '\\')) - LOW_BITS;

@@ -39,10 +39,14 @@ public final class Numbers {
 
     /** Returns an integer if {@code real} is integral, otherwise {@code real}. */
     public static Number narrowReal(double real) {
-        if (Math.abs(real) >= 0x1p63 && Double.isFinite(real)) { return narrowInteger(new BigDecimal(real).toBigInteger()); }
-long integer = (long) real;
-if ((double) integer == real) { return integer; }
-return real;
+        if (Math.abs(real) >= 0x1p63 && Double.isFinite(real)) {
+            return narrowInteger(new BigDecimal(real).toBigInteger());
+        }
+        long integer = (long) real;
+        if ((double) integer == real) {
+            return integer;
+        }
+        return real;
     }
 
     public static Number narrowInteger(BigInteger integer) {

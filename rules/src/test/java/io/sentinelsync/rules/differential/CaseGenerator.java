@@ -119,8 +119,8 @@ public final class CaseGenerator {
                 .limit(1 + random.nextInt(2))
                 .toList();
         // In edition 2, PowerSync ignores include_defaults for a stream that also has an explicit subscription.
-boolean includeDefaults = edition == 2 || random.nextInt(10) != 0;
-return new RequestContext(generateParameters(), generateParameters(), includeDefaults, subscriptions);
+        boolean includeDefaults = edition == 2 || random.nextInt(10) != 0;
+        return new RequestContext(generateParameters(), generateParameters(), includeDefaults, subscriptions);
     }
 
     private String generateParameters() {

@@ -65,7 +65,8 @@ final class SqlGenerator {
         for (int i = 0; i < parameterCount; i++) {
             String term = pickOne(
                     generateKey("") + " = bucket.p",
-                    "(a = bucket.p OR bucket.p = b)", "(bucket.p OR bucket.p = 'p')",
+                    "(a = bucket.p OR bucket.p = b)",
+                    "(bucket.p OR bucket.p = 'p')",
                     i == 0 ? "bucket.p IN tags" : "a = bucket.p");
             condition.append(" AND ").append(term.replace("bucket.p", "bucket.p" + i));
         }
@@ -92,7 +93,8 @@ final class SqlGenerator {
 
     private String generateJoin() {
         String join = pickOne(
-                "JOIN members m ON m.a = jobs.a WHERE ", "JOIN (SELECT b, a FROM crews) q(k, n) ON q.k = jobs.a JOIN members m ON m.a = q.n WHERE ",
+                "JOIN members m ON m.a = jobs.a WHERE ",
+                "JOIN (SELECT b, a FROM crews) q(k, n) ON q.k = jobs.a JOIN members m ON m.a = q.n WHERE ",
                 "INNER JOIN members m ON m.a = jobs.a AND jobs.b = m.b WHERE ",
                 ", members m WHERE m.b = jobs.a AND ",
                 "JOIN json_each(jobs.tags) e ON true JOIN members m ON m.a = e.value WHERE ",
