@@ -3,6 +3,7 @@ package io.sentinelsync.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.sentinelsync.bench.cluster.LocalCluster;
+import io.sentinelsync.bench.command.BenchCommand;
 import io.sentinelsync.cli.rules.RulesCommand;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.server.config.ConfigValues;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
             DoctorCommand.class,
             CertificatesCommand.class,
             TokenCommand.class,
+            BenchCommand.class,
             SimulatorCommand.class,
         })
 public final class Main {

@@ -1,0 +1,26 @@
+package io.sentinelsync.bench.command;
+
+import io.sentinelsync.bench.cluster.ClusterDescriptor;
+import io.sentinelsync.bench.run.BenchSettings;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that name a running cluster or source. */
+final class TargetOptions {
+    @Option(names = "--cluster", paramLabel = "FILE", description = "The cluster.json of a running cluster to use.")
+    private @Nullable Path clusterFile;
+
+    @Option(names = "--source-uri", paramLabel = "URI", description = "A MongoDB replica set to use as the source.")
+    private @Nullable String sourceUri;
+
+    @Option(names = "--database", paramLabel = "NAME", description = "Its database. Default: ${DEFAULT-VALUE}.")
+    private String database = "bench";
+
+    BenchSettings applyTo(BenchSettings settings) {
+        if (clusterFile != null) {
+            settings.setRunningCluster(ClusterDescriptor.readFile(clusterFile));
+        }
+        return sourceUri == null ? settings : settings.setMongoSource(sourceUri, database);
+    }
+}

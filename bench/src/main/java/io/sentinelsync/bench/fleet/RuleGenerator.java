@@ -1,0 +1,68 @@
+package io.sentinelsync.bench.fleet;
+
+import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.Workload.CollectionSpec;
+import io.sentinelsync.simulator.DocumentGenerator;
+import io.sentinelsync.simulator.FieldType;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes a stream's sync rules in edition 3. Each scope is one sync stream, whose name tells a tablet the stream and
+ * scope of a bucket.
+ */
+public final class RuleGenerator {
+    /** The integer claim of a tablet's token that holds its index. */
+    public static final String TABLET_CLAIM = "tablet";
+
+    private static final String IS_OWNED_BY_TABLET = "owner = auth.parameter('" + TABLET_CLAIM + "')";
+
+    private RuleGenerator() {}
+
+    public static String generateRules(Fleet fleet, StreamView view) {
+        var rules = new StringBuilder("# Stream %s, rules version %d\nconfig:\n  edition: 3\nstreams:\n"
+                .formatted(view.getName(), view.getSpec().rulesVersion()));
+        for (Scope scope : Scope.values()) {
+            if (view.includesScope(scope)) {
+                rules.append("  %s:\n    auto_subscribe: true\n    queries:\n"
+                        .formatted(BucketName.formatSyncStreamName(view.getIndex(), scope)));
+                view.getCollections(scope)
+                        .forEach(collection ->
+                                rules.append("      - %s\n".formatted(generateQuery(fleet, view, collection))));
+            }
+        }
+        return rules.toString();
+    }
+
+    private static String generateQuery(Fleet fleet, StreamView view, int collection) {
+        CollectionSpec spec = fleet.getCollection(collection);
+        List<String> columns = new ArrayList<>(List.of("_id AS id", "\"version\"", "owner", "region"));
+        for (String field : view.getFieldNames(collection)) {
+            String quoted = '"' + field + '"';
+            columns.add(
+                    spec.fields().get(field) == FieldType.BINARY
+                            ? "base64(%s) AS %s".formatted(quoted, quoted)
+                            : quoted);
+        }
+        String isInRegions = "region >= %d AND region < %d"
+                .formatted(view.getRegions().start(), view.getRegions().end());
+        List<String> conditions = new ArrayList<>();
+        if (spec.scope() != Scope.GLOBAL) {
+            conditions.add(isInRegions);
+            conditions.add(
+                    spec.scope() == Scope.OWN
+                            ? IS_OWNED_BY_TABLET
+                            : "owner IN (SELECT \"%s\" FROM %s WHERE %s AND %s)"
+                                    .formatted(
+                                            Memberships.TARGET_FIELD,
+                                            Memberships.getCollectionName(spec.scope()),
+                                            IS_OWNED_BY_TABLET,
+                                            isInRegions));
+        }
+        if (view.getSampleLimit(collection) < DocumentGenerator.SAMPLE_RANGE) {
+            conditions.add("\"sample\" < " + view.getSampleLimit(collection));
+        }
+        String select = "SELECT %s FROM \"%s\"".formatted(String.join(", ", columns), spec.name());
+        return conditions.isEmpty() ? select : select + " WHERE " + String.join(" AND ", conditions);
+    }
+}

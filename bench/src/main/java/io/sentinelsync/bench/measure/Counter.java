@@ -1,0 +1,21 @@
+package io.sentinelsync.bench.measure;
+
+import io.sentinelsync.bench.workload.FormatName;
+
+/** Totals of a run, from setup to drain. */
+public enum Counter implements FormatName {
+    TABLETS,
+    CONNECTIONS,
+    CHECKPOINTS,
+    ROW_OPERATIONS,
+    RECEIVED_BYTES,
+    EDITS,
+    /** Edits that were skipped because no selected tablet was online. */
+    EDITS_WITHOUT_TABLET,
+    WRITES_SCHEDULED,
+    /** Writes that were sent to the source by one second after the end of the run. */
+    WRITES_OFFERED,
+    /** Writes that the source had not acknowledged by the end of the drain. */
+    WRITES_UNACKNOWLEDGED,
+    WRITE_RETRIES
+}

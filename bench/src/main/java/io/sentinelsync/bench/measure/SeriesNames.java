@@ -1,0 +1,29 @@
+package io.sentinelsync.bench.measure;
+
+import io.sentinelsync.bench.workload.Metric;
+
+/** The keys under which samples are recorded. */
+public final class SeriesNames {
+    public static final String SCHEDULING_DELAY_MS = "generator/scheduling_delay_ms";
+    public static final String EVENT_LOOP_DELAY_MS = "generator/event_loop_delay_ms";
+    public static final String EDIT_WRITE_MS = "generator/edit_write_ms";
+    public static final String BACKEND_WRITE_MS = "generator/backend_write_ms";
+    public static final String GENERATOR_CORES = "generator/cores";
+    public static final String SOURCE_CORES = "source/cores";
+    public static final String LIMIT_PREFIX = "limit/";
+
+    private SeriesNames() {}
+
+    public static String forCohort(Metric metric, String cohort) {
+        return metric.getFormatName() + "/cohort/" + cohort;
+    }
+
+    public static String forNode(Metric metric, String nodeId) {
+        return metric.getFormatName() + "/node/" + nodeId;
+    }
+
+    /** Names the samples that pass a limit's filters; {@code cohort} is empty if the limit lists no cohorts. */
+    public static String forLimit(int limitIndex, String cohort) {
+        return LIMIT_PREFIX + limitIndex + "/" + cohort;
+    }
+}

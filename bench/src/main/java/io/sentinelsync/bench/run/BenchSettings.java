@@ -1,0 +1,151 @@
+package io.sentinelsync.bench.run;
+
+import io.sentinelsync.bench.BenchError;
+import io.sentinelsync.bench.BenchListener;
+import io.sentinelsync.bench.cluster.ClusterDescriptor;
+import io.sentinelsync.bench.cluster.LocalClusterSettings;
+import io.sentinelsync.bench.workload.Workload;
+import io.sentinelsync.bench.workload.WorkloadFile;
+import io.sentinelsync.core.ServiceException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a run. By default it starts a local cluster with a simulated source. */
+public final class BenchSettings {
+    final WorkloadFile workloadFile;
+    final Path directory;
+    BenchListener listener = new BenchListener() {};
+    Consumer<LocalClusterSettings> clusterEditor = settings -> {};
+    List<String> nodeJvmOptions = List.of();
+    boolean pinsCores = true;
+
+    @Nullable
+    ClusterDescriptor runningCluster;
+
+    @Nullable
+    String sourceUri;
+
+    String database = "bench";
+    List<URI> syncUrls = List.of();
+    String signingKey = "";
+    List<Long> servicePids = List.of();
+    int machineIndex;
+    int machineCount = 1;
+    int processCount;
+
+    @Nullable
+    Instant startTime;
+
+    /** {@code directory} receives the logs and the data of the processes that the run starts. */
+    public BenchSettings(WorkloadFile workloadFile, Path directory) {
+        this.workloadFile = workloadFile;
+        this.directory = directory.toAbsolutePath();
+    }
+
+    public BenchSettings setListener(BenchListener newListener) {
+        listener = newListener;
+        return this;
+    }
+
+    /** Edits the local cluster's settings after the workload has been applied to them. */
+    public BenchSettings setClusterEditor(Consumer<LocalClusterSettings> editor) {
+        clusterEditor = editor;
+        return this;
+    }
+
+    public BenchSettings setNodeJvmOptions(List<String> options) {
+        nodeJvmOptions = List.copyOf(options);
+        return this;
+    }
+
+    /** Sets whether a scaled-down run pins its processes to disjoint cores. */
+    public BenchSettings setPinsCores(boolean pins) {
+        pinsCores = pins;
+        return this;
+    }
+
+    /** Drives a cluster that is already running. */
+    public BenchSettings setRunningCluster(ClusterDescriptor cluster) {
+        runningCluster = cluster;
+        return this;
+    }
+
+    /** Uses a MongoDB replica set instead of the simulator. */
+    public BenchSettings setMongoSource(String uri, String databaseName) {
+        sourceUri = uri;
+        database = databaseName;
+        return this;
+    }
+
+    /** Drives any server of the protocol, which must accept HS256 tokens with the Base64url secret {@code key}. */
+    public BenchSettings setOtherServer(List<URI> urls, String key) {
+        syncUrls = List.copyOf(urls);
+        signingKey = key;
+        return this;
+    }
+
+    /** Counts the CPU time and memory of these local processes as the service's. */
+    public BenchSettings setServicePids(List<Long> pids) {
+        servicePids = List.copyOf(pids);
+        return this;
+    }
+
+    /** Drives one of {@code count} equal parts of the fleet. Machine 0 also runs the actions and watches the service. */
+    public BenchSettings setMachine(int index, int count) {
+        machineIndex = index;
+        machineCount = count;
+        return this;
+    }
+
+    /** Sets the generator processes per machine. With 0 there are as few as possible, and none for a small fleet. */
+    public BenchSettings setProcessCount(int count) {
+        processCount = count;
+        return this;
+    }
+
+    /** Sets when the warm-up starts. By default it starts once the tablets are connected. */
+    public BenchSettings setStartTime(Instant time) {
+        startTime = time;
+        return this;
+    }
+
+    boolean startsCluster() {
+        return runningCluster == null && syncUrls.isEmpty();
+    }
+
+    void validateOptions(Workload workload) {
+        checkOption(
+                machineIndex >= 0 && machineIndex < machineCount,
+                "--machine-index must be from 0 to --machine-count minus 1.");
+        checkOption(processCount >= 0, "--processes must not be negative.");
+        checkOption(
+                runningCluster == null || (syncUrls.isEmpty() && sourceUri == null),
+                "--cluster excludes --sync-url and --source-uri.");
+        if (machineCount > 1) {
+            checkOption(
+                    !startsCluster() && startTime != null,
+                    "Several machines need --start-at, and --cluster or --sync-url.");
+            checkOption(workload.preload().isEmpty(), "A workload with preload runs from one machine only.");
+        }
+        if (!syncUrls.isEmpty()) {
+            checkOption(sourceUri != null && !signingKey.isEmpty(), "--sync-url needs --source-uri and --signing-key.");
+            checkOption(workload.streams().size() == 1, "--sync-url needs a workload with exactly one stream.");
+        }
+        checkOption(
+                !startsCluster() || !Files.exists(directory.resolve(ClusterDescriptor.FILE_NAME)),
+                "%s already holds a cluster. Remedy: use a new directory, or --cluster if it is running."
+                        .formatted(directory));
+        servicePids.forEach(pid -> checkOption(ProcessHandle.of(pid).isPresent(), "No process has --pid " + pid + "."));
+    }
+
+    static void checkOption(boolean isValid, String message) {
+        if (!isValid) {
+            throw new ServiceException(BenchError.INVALID_BENCH_OPTIONS, message);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.sentinelsync.bench.workload;
+
+import io.sentinelsync.bench.BenchError;
+import io.sentinelsync.core.ServiceException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Command-line adjustments of a workload.
+ *
+ * @param scaleDown whether to apply the file's {@code scale_down}
+ * @param scaleFactor replaces {@code scale_down.factor}; applies without {@code scaleDown} too
+ * @param coldDataFactor multiplies {@code documents_per_owner} of cold collections
+ */
+public record Overrides(
+        boolean scaleDown,
+        @Nullable Double scaleFactor,
+        @Nullable Double coldDataFactor,
+        @Nullable Double warmupSeconds,
+        @Nullable Double durationSeconds,
+        @Nullable Integer nodeCount,
+        @Nullable Long seed) {
+    public static final Overrides NONE = new Overrides(false, null, null, null, null, null, null);
+
+    public Overrides {
+        checkMinimum("--scale", scaleFactor, 1e-6);
+        checkMinimum("--cold-data", coldDataFactor, 0);
+        checkMinimum("--warmup", warmupSeconds, 0);
+        checkMinimum("--duration", durationSeconds, 1);
+        checkMinimum("--nodes", nodeCount, 1);
+    }
+
+    private static void checkMinimum(String option, @Nullable Number value, double minimum) {
+        if (value != null && (!Double.isFinite(value.doubleValue()) || value.doubleValue() < minimum)) {
+            throw new ServiceException(
+                    BenchError.INVALID_BENCH_OPTIONS,
+                    "%s must be at least %s, found %s.".formatted(option, minimum, value));
+        }
+    }
+
+    Overrides withColdDataFactor(double factor) {
+        return new Overrides(scaleDown, scaleFactor, factor, warmupSeconds, durationSeconds, nodeCount, seed);
+    }
+}

@@ -1,0 +1,43 @@
+package io.sentinelsync.bench.workload;
+
+import java.util.Objects;
+
+/** The multipliers that the parser applies, from the file's {@code scale_down} and the command line. */
+record Scaling(double factor, double coldDataFactor, double coldDataFallbackFactor, TimeCompression time) {
+    static final Scaling FULL = new Scaling(1, 1, 1, TimeCompression.NONE);
+
+    static Scaling parse(YamlValue root, Overrides overrides) {
+        Scaling declared = root.readField("scale_down", Scaling::parseScaleDown, FULL);
+        if (overrides.scaleDown() && root.findField("scale_down").isEmpty()) {
+            throw root.createError("--scale-down requires the field \"scale_down\"");
+        }
+        Scaling base = overrides.scaleDown() ? declared : FULL;
+        return new Scaling(
+                Objects.requireNonNullElse(overrides.scaleFactor(), base.factor),
+                Objects.requireNonNullElse(overrides.coldDataFactor(), 1.0),
+                base.coldDataFallbackFactor,
+                base.time);
+    }
+
+    private static Scaling parseScaleDown(YamlValue scaleDown) {
+        return new Scaling(
+                scaleDown.getField("factor").asPositiveNumber(),
+                1,
+                scaleDown.readField("cold_data_fallback_factor", YamlValue::asFraction, 1.0),
+                scaleDown.readField(
+                        "time_compression",
+                        value -> new TimeCompression(
+                                value.getField("window_s").asInterval(),
+                                value.getField("factor").asPositiveNumber()),
+                        TimeCompression.NONE));
+    }
+
+    int scaleCount(int count) {
+        return Math.toIntExact(Math.max(1, Math.round(count * factor)));
+    }
+
+    /** Returns the factor of rates and counts for a collection of {@code scope}. */
+    double getFactor(Scope scope) {
+        return scope == Scope.GLOBAL ? 1 : factor;
+    }
+}
