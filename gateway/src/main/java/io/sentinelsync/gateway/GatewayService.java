@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.rpc.Transports;
@@ -59,6 +60,8 @@ public final class GatewayService implements AutoCloseable {
     private final Future<?> ticker;
     private long metadataVersion = -1;
     private boolean isIsolated;
+    private boolean isStopping;
+    private boolean isActive = true;
 
     /**
      * Listens on the address in {@code settings}.
@@ -136,7 +139,8 @@ public final class GatewayService implements AutoCloseable {
      * Fails readiness, refuses new sync streams and sends connected tablets to other nodes, at 10,000 per second. The
      * result completes at most two seconds after the last one. Checkpoint requests are answered until {@link #close}.
      */
-    public CompletableFuture<Void> drain() {
+    public synchronized CompletableFuture<Void> drain() {
+        isStopping = true;
         return transport.connections().drainStreams();
     }
 
@@ -191,6 +195,7 @@ public final class GatewayService implements AutoCloseable {
             return;
         }
         metadataVersion = snapshot.getVersion();
+        applyLifecycle(snapshot);
         Set<String> deletedNames = new HashSet<>(hubs.keySet());
         for (RuleSetRecord ruleSet : snapshot.list(RuleSetRecord.TABLE)) {
             deletedNames.remove(ruleSet.name());
@@ -200,6 +205,19 @@ public final class GatewayService implements AutoCloseable {
         for (String name : deletedNames) {
             requireNonNull(hubs.remove(name))
                     .close(GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
+        }
+    }
+
+    /** Drains while an operator has taken this node out of service. */
+    private void applyLifecycle(MetadataSnapshot snapshot) {
+        boolean wasActive = isActive;
+        isActive = snapshot.get(NodeRecord.TABLE.getKey(cluster.getNodeId()))
+                .map(node -> node.lifecycle() == NodeLifecycle.ACTIVE)
+                .orElse(wasActive);
+        if (wasActive && !isActive) {
+            transport.connections().drainStreams();
+        } else if (isActive && !isStopping) {
+            transport.connections().stopDraining();
         }
     }
 

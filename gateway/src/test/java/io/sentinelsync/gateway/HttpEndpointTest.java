@@ -1,21 +1,38 @@
 package io.sentinelsync.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.rpc.TlsFiles;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -175,6 +192,50 @@ class HttpEndpointTest {
                 gateway.createRequest("/sync/stream", "ana", "{}").setHeader("Content-Type", "text/xml"),
                 415,
                 "text/xml");
+    }
+
+    @Test
+    void streamsOverTls(@TempDir Path directory) throws Exception {
+        X509Bundle bundle = new CertificateBuilder()
+                .subject("CN=gateway")
+                .addSanIpAddress("127.0.0.1")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        var files = new TlsFiles(
+                Files.writeString(directory.resolve("certificate.pem"), bundle.getCertificatePEM()),
+                Files.writeString(directory.resolve("key.pem"), bundle.getPrivateKeyPEM()),
+                null);
+        SSLContext trust = SSLContext.getInstance("TLS");
+        trust.init(null, bundle.toTrustManagerFactory().getTrustManagers(), null);
+        try (var tlsGateway = new GatewayFixture(Map.of(), files)) {
+            tlsGateway.publishDocument("jobs", "1", "ana", "x".repeat(100_000));
+            HttpRequest.Builder request = tlsGateway.createRequest("/sync/stream", "ana", "{}");
+            assertThatThrownBy(tlsGateway.sendRequest(request)::join).hasCauseInstanceOf(IOException.class);
+
+            request.uri(URI.create("https://%s/sync/stream".formatted(tlsGateway.service.getAddress())));
+            var stream = new HttpSyncStream(HttpClient.newBuilder()
+                    .sslContext(trust)
+                    .build()
+                    .send(request.build(), HttpResponse.BodyHandlers.ofInputStream()));
+
+            assertThat(stream.readCheckpoint().get("jobs/1")).hasSize(100_000);
+        }
+    }
+
+    @Test
+    void drainsWhileTheNodeIsOutOfService() throws Exception {
+        NodeRecord node = NodeRecord.createActive(
+                new NodeId("node-1"), gateway.service.getAddress(), "zone", Set.of(Role.GATEWAY));
+        HttpSyncStream stream = gateway.openStream("ana", "{}");
+        stream.readCheckpoint();
+
+        gateway.cluster.update((snapshot, changes) ->
+                changes.put(NodeRecord.TABLE.getKey(node.id()), node.withLifecycle(NodeLifecycle.DRAINING)));
+        assertThat(gateway.service.isReady()).isFalse();
+        assertThat(stream.readLine().required("token_expires_in").intValue()).isEqualTo(1);
+        gateway.cluster.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(node.id()), node));
+
+        assertThat(gateway.openStream("ana", "{}").readCheckpoint()).isEmpty();
     }
 
     @Test

@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One tablet's position in one bucket, and what the last checkpoint line told it about the bucket. */
 final class BucketCursor {
+    private static final long UNKNOWN_OP_ID = -1;
+
     private BucketState bucket;
     private int priority;
     private List<SubscriptionReason> reasons = List.of();
     private long afterOpId;
+    /** The ID of the last operation at or below {@code afterOpId}; unknown for a position that the tablet reported. */
+    private long lastSentOpId;
     /** Set between the pages of a storage download, which only storage can continue. */
     private @Nullable BucketRange nextRange;
 
@@ -26,6 +30,7 @@ final class BucketCursor {
     BucketCursor(BucketState bucket, long afterOpId) {
         this.bucket = bucket;
         this.afterOpId = afterOpId;
+        this.lastSentOpId = afterOpId == 0 ? 0 : UNKNOWN_OP_ID;
     }
 
     BucketState getBucket() {
@@ -54,6 +59,15 @@ final class BucketCursor {
 
     BucketRange getRange() {
         return nextRange != null ? nextRange : new BucketRange(bucket.getName(), afterOpId);
+    }
+
+    /** Returns a range that is equal for all tablets which have the same operations, or null if it is not known. */
+    @Nullable
+    BucketRange findCanonicalRange() {
+        if (lastSentOpId == UNKNOWN_OP_ID) {
+            return null;
+        }
+        return nextRange != null ? nextRange : new BucketRange(bucket.getName(), lastSentOpId);
     }
 
     void updateResolution(BucketState currentBucket, ResolvedBucket resolved) {
@@ -91,6 +105,7 @@ final class BucketCursor {
 
     void completeThrough(long checkpointId) {
         afterOpId = checkpointId;
+        lastSentOpId = announcedLastOpId;
         nextRange = null;
     }
 }

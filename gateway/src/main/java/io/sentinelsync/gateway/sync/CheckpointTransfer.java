@@ -172,7 +172,7 @@ final class CheckpointTransfer {
             DataLine line = cursors.element().findUnsentLine();
             if (line == null) {
                 session.awaitRead(
-                        session.getHub().getPageReader().readPages(point, cursors, session.isConfirmationDue()),
+                        session.getHub().getPageReader().readPages(point, cursors, session),
                         pages -> addPages(pages, cursors));
                 return Result.READING;
             }

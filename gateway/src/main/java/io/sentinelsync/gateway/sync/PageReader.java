@@ -1,14 +1,19 @@
 package io.sentinelsync.gateway.sync;
 
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.ReadPoint;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Limits a hub's concurrent page reads. A session has at most one read, which bounds the queues. */
@@ -34,47 +39,62 @@ final class PageReader {
     }
 
     /** Returns the next page of each cursor in a non-empty prefix of {@code pendingCursors}. */
-    CompletableFuture<List<Page>> readPages(
-            ReadPoint point, Queue<BucketCursor> pendingCursors, boolean isConfirmation) {
+    CompletableFuture<List<Page>> readPages(ReadPoint point, Queue<BucketCursor> pendingCursors, Session session) {
         BucketCursor first = pendingCursors.element();
         ReadClass downloadClass = first.isFullDownload() ? ReadClass.FULL_DOWNLOAD : ReadClass.INCREMENTAL;
         ReadQueue queue = queues.computeIfAbsent(
-                isConfirmation ? ReadClass.CONFIRMATION : downloadClass, ignored -> new ReadQueue());
+                session.isConfirmationDue() ? ReadClass.CONFIRMATION : downloadClass, ignored -> new ReadQueue());
         if (isCacheable(first)) {
-            var key = new PageCache.Key(point.streamId(), first.getRange(), first.getAnnouncedLastOpId());
+            var key = new PageCache.Key(
+                    point.streamId(), requireNonNull(first.findCanonicalRange()), first.getAnnouncedLastOpId());
             return environment
                     .pageCache()
-                    .getPage(key, () -> queue.submitRead(point, List.of(first)).thenApply(pages -> pages.get(0)))
+                    .getPage(
+                            key,
+                            () -> queue.submitRead(point, () -> false, List.of(first))
+                                    .thenApply(pages -> pages.get(0)))
                     .thenApply(List::of);
         }
         return queue.submitRead(
                 point,
+                session::isClosed,
                 pendingCursors.stream()
                         .takeWhile(cursor -> !isCacheable(cursor) && cursor.getPriority() == first.getPriority())
                         .limit(MAX_RANGES_PER_READ)
                         .toList());
     }
 
-    /** Only downloads from the start have the same page boundaries for every tablet. */
     private static boolean isCacheable(BucketCursor cursor) {
-        return cursor.isFullDownload() && cursor.getBucket().getSubscribers().size() >= MIN_SUBSCRIBERS_TO_CACHE;
+        return cursor.findCanonicalRange() != null
+                && cursor.getBucket().getSubscribers().size() >= MIN_SUBSCRIBERS_TO_CACHE;
     }
 
     private final class ReadQueue {
         private final Queue<CompletableFuture<Void>> waitingPermits = new ArrayDeque<>();
         private int activeCount;
 
-        CompletableFuture<List<Page>> submitRead(ReadPoint point, List<BucketCursor> cursors) {
+        CompletableFuture<List<Page>> submitRead(
+                ReadPoint point, BooleanSupplier isCancelled, List<BucketCursor> cursors) {
             List<BucketRange> ranges =
                     cursors.stream().map(BucketCursor::getRange).toList();
             List<String> names =
                     cursors.stream().map(BucketCursor::getClientName).toList();
+            // A cached line must not name a position above that of any of its recipients.
+            List<BucketRange> lineRanges = cursors.stream()
+                    .map(cursor -> Objects.requireNonNullElse(cursor.findCanonicalRange(), cursor.getRange()))
+                    .toList();
             var permit = new CompletableFuture<Void>();
-            CompletableFuture<List<Page>> result = permit.thenCompose(ignored -> environment
-                            .storage()
-                            .readPages(point, ranges, environment.sendBudget().getPageBytes()))
+            CompletableFuture<List<Page>> result = permit.thenCompose(ignored -> isCancelled.getAsBoolean()
+                            ? CompletableFuture.completedFuture(List.<BucketPage>of())
+                            : environment
+                                    .storage()
+                                    .readPages(
+                                            point,
+                                            ranges,
+                                            environment.sendBudget().getPageBytes()))
                     .thenApply(pages -> IntStream.range(0, pages.size())
-                            .mapToObj(index -> Page.fromStorage(names.get(index), ranges.get(index), pages.get(index)))
+                            .mapToObj(index ->
+                                    Page.fromStorage(names.get(index), lineRanges.get(index), pages.get(index)))
                             .toList());
             result.whenCompleteAsync(
                     (pages, failure) -> {

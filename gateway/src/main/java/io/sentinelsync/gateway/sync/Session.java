@@ -78,6 +78,10 @@ public final class Session {
         return minimumCheckpointId;
     }
 
+    boolean isClosed() {
+        return state == SessionState.CLOSED;
+    }
+
     boolean isConfirmationDue() {
         return answeredCheckpointId > completedCheckpointId;
     }

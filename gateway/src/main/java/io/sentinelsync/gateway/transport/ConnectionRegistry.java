@@ -74,6 +74,11 @@ public final class ConnectionRegistry {
         return CompletableFuture.allOf(closures.toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Accepts new streams again after {@link #drainStreams}. */
+    public void stopDraining() {
+        isDraining = false;
+    }
+
     /** Disconnects tablets that have stopped reading, to free their buffers. They resume from their positions. */
     public void closeStalledStreams() {
         ServiceException failure = GatewayError.LIMIT_EXCEEDED.createException(

@@ -36,7 +36,10 @@ public final class SocketInitializer {
 
     public void initializeChannel(Channel channel) {
         if (!context.connections().addSocket(channel)) {
-            context.metrics().recordError(GatewayError.LIMIT_EXCEEDED);
+            context.metrics()
+                    .recordFailure(
+                            GatewayError.LIMIT_EXCEEDED.createException(
+                                    "Closed a new socket at the socket limit. Remedy: raise the file descriptor limit or maxConnections, or add gateways."));
             channel.close();
             return;
         }

@@ -2,14 +2,18 @@ package io.sentinelsync.gateway.transport;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +21,9 @@ import org.slf4j.LoggerFactory;
 public final class TransportMetrics {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransportMetrics.class);
 
+    private static final double LOG_LINES_PER_SECOND = 0.1;
+
+    private final Map<String, RateLimiter> logLimitersByCode = new ConcurrentHashMap<>();
     private final MeterRegistry registry;
     private final Timer confirmationTimer;
     private final Timer socketStageTimer;
@@ -60,15 +67,22 @@ public final class TransportMetrics {
         }
     }
 
-    /** Counts a failure that is reported to a tablet, and logs it if it is a defect. */
+    /** Counts a refused or failed request by its code, and logs a sample of each code. */
     void recordFailure(ServiceException failure) {
-        recordError(GatewayError.fromException(failure));
-        if (ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR)) {
-            LOGGER.error("[{}] A tablet's request failed.", failure.getCode(), failure);
+        Counter counter = registry.counter("sentinelsync.gateway.errors", "code", failure.getCode());
+        counter.increment();
+        if (logLimitersByCode
+                .computeIfAbsent(failure.getCode(), code -> RateLimiter.create(LOG_LINES_PER_SECOND))
+                .tryAcquire()) {
+            // The message can contain a client's text, so it is logged as a JSON string.
+            LOGGER.atWarn()
+                    .setCause(ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR) ? failure : null)
+                    .log(
+                            "[{}] A tablet's request failed (totalCount={} with this code): {}",
+                            failure.getCode(),
+                            (long) counter.count(),
+                            Json.encode(Ascii.truncate(failure.getMessage(), 1000, "..."))
+                                    .toUtf8());
         }
-    }
-
-    void recordError(GatewayError error) {
-        registry.counter("sentinelsync.gateway.errors", "code", error.name()).increment();
     }
 }

@@ -36,7 +36,8 @@ final class UploadLimiter extends ChannelInboundHandlerAdapter {
         if (bufferedBytes > MAX_BYTES_WITHOUT_PERMIT && !hasPermit) {
             hasPermit = permits.tryAcquire();
             if (!hasPermit) {
-                metrics.recordError(GatewayError.LIMIT_EXCEEDED);
+                metrics.recordFailure(GatewayError.LIMIT_EXCEEDED.createException(
+                        "Closed a socket because incomplete requests could exceed maxBufferedBytes."));
                 context.close();
             }
         }

@@ -11,6 +11,7 @@ import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelSource;
 import io.sentinelsync.gateway.model.ModelStream;
 import io.sentinelsync.gateway.protocol.Encoding;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -58,6 +59,45 @@ class SessionTest {
             assertThat(Iterables.getLast(tablet.receivedWrites).get(1).encode(Encoding.NDJSON))
                     .isSameAs(encoded);
         });
+    }
+
+    @Test
+    void readsLargeChangeOfAGlobalBucketOnceForTabletsAtDifferentCheckpoints() {
+        List<SimulatedTablet> tablets = new ArrayList<>();
+        for (int index = 0; index < 6; index++) {
+            simulation.publishCheckpoint();
+            tablets.add(simulation.connectTablet("user" + index));
+        }
+
+        source.writeDocument("notices", "1", "", "x".repeat(2 << 20));
+        simulation.publishCheckpoint();
+
+        assertThat(cluster.countPageReads("notices")).isEqualTo(1);
+        assertThat(tablets).allMatch(tablet -> tablet.client.getRows().size() == 1);
+    }
+
+    @Test
+    void skipsQueuedReadsOfClosedSessions() {
+        source.writeDocument("jobs", "1", "ana", "first");
+        simulation.publishCheckpoint();
+        List<SimulatedTablet> tablets = IntStream.range(0, 100)
+                .mapToObj(index -> simulation.connectTablet("ana"))
+                .toList();
+        // One connection keeps the buckets loaded, so that the others need only pages.
+        simulation.connectTablet("ana");
+        tablets.forEach(SimulatedTablet::disconnect);
+        source.writeDocument("jobs", "1", "ana", "second");
+        simulation.publishCheckpoint();
+        CompletableFuture<Void> storageGate = cluster.holdStorageReplies();
+        int initialReadCount = cluster.getStorageReadCount();
+        tablets.forEach(tablet -> tablet.connectTo(simulation.hubs.get(0)));
+        simulation.deliverMessages();
+
+        tablets.forEach(SimulatedTablet::disconnect);
+        storageGate.complete(null);
+        simulation.deliverMessages();
+
+        assertThat(cluster.getStorageReadCount() - initialReadCount).isBetween(1, 16);
     }
 
     @Test
