@@ -1,0 +1,115 @@
+package io.sentinelsync.cli.sdk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.bench.cluster.LocalCluster;
+import io.sentinelsync.bench.cluster.LocalClusterSettings;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.source.MongoServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sentinel damage, drops and a crash on real MongoDB, as one connected tablet experiences them. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class MongoFaultIT {
+    private static final String DATABASE = "app";
+    private static final String PART_COUNT = "SELECT count(*) FROM parts";
+
+    private MongoServer server;
+    private LocalCluster cluster;
+    private FieldOpsExample example;
+    private SdkTablet tablet;
+    private long initialResnapshotCount;
+
+    @BeforeAll
+    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        Path clusterDirectory = directory.resolve("cluster");
+        server = MongoServer.startReplicaSet(directory.resolve("source"));
+        cluster = LocalCluster.start(new LocalClusterSettings(clusterDirectory)
+                .setNodeCount(1)
+                .setSourceUri(server.getUri())
+                .setDatabase(DATABASE));
+        example = new FieldOpsExample(cluster, clusterDirectory);
+        example.seedSource();
+        cluster.deployAndWait(FieldOpsExample.readRules());
+        tablet = example.connectTablet("ana", 0, SdkTablet.Options.HTTP);
+    }
+
+    @BeforeEach
+    void recordResnapshotCount() {
+        initialResnapshotCount = readStreamField("resnapshotCount");
+    }
+
+    @AfterAll
+    void stopCluster() {
+        Optional.ofNullable(example).ifPresent(FieldOpsExample::close);
+        Optional.ofNullable(cluster).ifPresent(LocalCluster::close);
+        Optional.ofNullable(server).ifPresent(MongoServer::close);
+        Optional.ofNullable(tablet).ifPresent(SdkTablet::close);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{delete: '_sentinel_sync', deletes: [{q: {}, limit: 0}]}",
+                "{drop: '_sentinel_sync'}",
+                "{findAndModify: '_sentinel_sync', update: {$inc: {counter: -2}}}",
+                "{findAndModify: '_sentinel_sync', update: {$set: {counter: 'text'}}}",
+                "{findAndModify: '_sentinel_sync', update: {$set: {counter: 1099511627776}}}",
+                "{findAndModify: '_sentinel_sync', update: {$inc: {epoch: 100}}}"
+            })
+    void repairsSentinelWithOneResnapshot(String damageCommand) {
+        long checkpointId = readStreamField("checkpointId");
+
+        server.getClient().getDatabase(DATABASE).runCommand(BsonDocument.parse(damageCommand));
+
+        confirmEdit();
+        assertThat(readStreamField("resnapshotCount")).isEqualTo(initialResnapshotCount + 1);
+        assertThat(readStreamField("checkpointId"))
+                .isStrictlyBetween(checkpointId, CheckpointIds.fromCounter(1L << 40));
+    }
+
+    @Test
+    void removesRowsOfDroppedDatabaseAndReplicatesItsReplacement() throws IOException {
+        server.getClient().getDatabase(DATABASE).drop();
+        tablet.waitForValues(PART_COUNT, "0");
+
+        example.seedSource();
+
+        tablet.waitForValues(PART_COUNT, "2");
+        confirmEdit();
+        assertThat(readStreamField("resnapshotCount")).isGreaterThan(initialResnapshotCount);
+    }
+
+    @Test
+    void resumesWithoutResnapshotAfterSourceCrash() throws IOException {
+        server.restartProcess();
+
+        confirmEdit();
+        assertThat(readStreamField("resnapshotCount")).isEqualTo(initialResnapshotCount);
+    }
+
+    private void confirmEdit() {
+        String notes = UUID.randomUUID().toString();
+        tablet.executeSql("UPDATE work_orders SET notes = ? WHERE id = 'wo-1'", notes);
+        tablet.waitForCheckpoint();
+        assertThat(tablet.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
+                .containsExactly(notes);
+    }
+
+    private long readStreamField(String name) {
+        return cluster.getAdmin().getActiveStream("default").required(name).asLong();
+    }
+}
