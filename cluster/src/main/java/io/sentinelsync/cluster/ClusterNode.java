@@ -8,9 +8,9 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.placement.PlacementController;
+import io.sentinelsync.cluster.raft.ClusterAdvisor;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.raft.RaftHost;
-import io.sentinelsync.cluster.raft.RecoveryAdvisor;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -61,7 +61,8 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
                     e);
         }
         advisor.snapshot = metadata::getSnapshot;
-        liveness = new HeartbeatLiveness(settings, rpc, metadata);
+        liveness = new HeartbeatLiveness(settings, rpc, metadata, fatalError::complete);
+        advisor.liveness = liveness;
         eventLog = new MetadataEventLog(settings.nodeId(), metadata, meters);
         placement = new PlacementController(this, liveness::getHealth, settings.settleTime());
     }
@@ -202,8 +203,14 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
                         .count());
     }
 
-    private static final class MetadataAdvisor implements RecoveryAdvisor {
+    private static final class MetadataAdvisor implements ClusterAdvisor {
         private volatile Supplier<MetadataSnapshot> snapshot = () -> MetadataSnapshot.EMPTY;
+        private volatile Liveness liveness = nodeId -> true;
+
+        @Override
+        public boolean isReachable(NodeId nodeId) {
+            return liveness.isAlive(nodeId);
+        }
 
         @Override
         public List<Member> listWitnesses() {

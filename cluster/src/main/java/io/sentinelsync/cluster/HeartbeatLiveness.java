@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,21 +20,23 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Calls every other node in turn. Above twenty nodes the interval grows with their number, so each node sends at most
  * 200 heartbeats a second.
  */
 final class HeartbeatLiveness implements Liveness, AutoCloseable {
-    private record Heartbeat(long clusterId, String senderAddress) {}
+    private record Heartbeat(long clusterId, String senderAddress, boolean fromCoordinator) {}
 
     private static final RpcMethod<Heartbeat, Boolean> HEARTBEAT = new RpcMethod<>(
             "cluster.heartbeat",
             Lane.CONTROL,
             new Codec<>(
-                    (heartbeat, writer) ->
-                            writer.writeLong(heartbeat.clusterId()).writeString(heartbeat.senderAddress()),
-                    reader -> new Heartbeat(reader.readLong(), reader.readString())),
+                    (heartbeat, writer) -> writer.writeLong(heartbeat.clusterId())
+                            .writeString(heartbeat.senderAddress())
+                            .writeBoolean(heartbeat.fromCoordinator()),
+                    reader -> new Heartbeat(reader.readLong(), reader.readString(), reader.readBoolean())),
             RpcMethod.ACKNOWLEDGEMENT);
     private static final Duration TIMEOUT = Duration.ofMillis(450);
     private static final long TICK_MILLIS = 100;
@@ -46,7 +49,8 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     private final ScheduledFuture<?> timer;
     private int nextPosition;
 
-    HeartbeatLiveness(ClusterSettings settings, Rpc rpc, ReplicatedMetadata metadata) {
+    HeartbeatLiveness(
+            ClusterSettings settings, Rpc rpc, ReplicatedMetadata metadata, Consumer<Throwable> onFatalError) {
         this.settings = settings;
         this.rpc = rpc;
         this.metadata = metadata;
@@ -56,6 +60,12 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
             if (clusterId == 0) {
                 // This is how a founder with an empty disk learns that its cluster exists.
                 metadata.addContact(Address.parse(heartbeat.senderAddress()));
+            } else if (clusterId != heartbeat.clusterId() && heartbeat.fromCoordinator() && peers.isEmpty()) {
+                onFatalError.accept(new ServiceException(ClusterError.CLUSTER_MISMATCH, """
+        This node is a cluster of its own, but the cluster of %s lists its address as a member. \
+        The node stops. Remedy: empty dataDirectory=%s and restart the node, so that it rejoins.\
+        """.formatted(
+                                heartbeat.senderAddress(), settings.dataDirectory())));
             }
             return completedFuture(!timer.isCancelled() && (clusterId == 0 || clusterId == heartbeat.clusterId()));
         });
@@ -91,7 +101,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     private void sendHeartbeats() {
         List<NodeRecord> nodes = metadata.getSnapshot().list(NodeRecord.TABLE);
         peers.keySet().retainAll(Set.copyOf(Lists.transform(nodes, NodeRecord::id)));
-        var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString());
+        var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString(), metadata.isLeader());
         for (int remaining = Math.min(nodes.size(), MAX_HEARTBEATS_PER_TICK); remaining > 0; remaining--) {
             nextPosition = (nextPosition + 1) % nodes.size();
             NodeRecord node = nodes.get(nextPosition);

@@ -71,7 +71,8 @@ public final class Membership {
             if (isSameId != existing.address().equals(address)) {
                 throw new ServiceException(ClusterError.NODE_ID_CONFLICT, """
                         nodeId=%s at address=%s conflicts with the registered nodeId=%s at address=%s. \
-                        Remedy: use a new ID and a new address, or remove the registered node first.\
+                        Remedy: give this node a new ID and address, or remove the registered node with \
+                        "sentinel-sync node remove" and start this one when status no longer lists it.\
                         """.formatted(
                                 settings.nodeId(), address, existing.id(), existing.address()));
             }

@@ -90,21 +90,27 @@ class ClusterNodeTest {
     @Test
     void wipedSoleFounderRejoinsInsteadOfFoundingAnotherCluster() throws IOException {
         try (var cluster = TestCluster.start(directory, 1)) {
-            incrementCounter(cluster.getNode(0)).join();
-            cluster.addNode();
-            cluster.addNode();
-            await().atMost(TestCluster.TIMEOUT)
-                    .until(() -> cluster.listNodes().stream()
-                            .allMatch(node -> node.getRaftHost()
-                                    .findLog(MetadataPlacement.GROUP_ID)
-                                    .filter(log -> log.getMembers().size() == 3)
-                                    .isPresent()));
-            awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());
+            growToThreeVoters(cluster);
             cluster.stopNodes(0);
             cluster.wipeDisk(0);
             cluster.startNodes(0);
             assertThat(incrementCounter(cluster.getNode(0)).join()).isEqualTo(3);
             awaitCounter(cluster, 3);
+        }
+    }
+
+    @Test
+    void wipedSoleFounderThatStartedAloneStopsWhenItsClusterReturns() throws IOException {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            growToThreeVoters(cluster);
+            cluster.stopNodes(0, 1, 2);
+            cluster.wipeDisk(0);
+            cluster.startNodes(0);
+            cluster.startNodes(1, 2);
+            await().until(() -> !cluster.getFatalErrors().isEmpty());
+            assertThat(ServiceException.hasCode(cluster.getFatalErrors().remove(0), ClusterError.CLUSTER_MISMATCH))
+                    .isTrue();
+            assertThat(incrementCounter(cluster.getNode(1)).join()).isEqualTo(3);
         }
     }
 
@@ -153,6 +159,20 @@ class ClusterNodeTest {
             await().until(() -> !cluster.getFatalErrors().isEmpty());
             assertThat(cluster.getFatalErrors().remove(0)).hasMessageContaining("free space");
         }
+    }
+
+    /** Leaves the counter at 2. */
+    private static void growToThreeVoters(TestCluster cluster) {
+        incrementCounter(cluster.getNode(0)).join();
+        cluster.addNode();
+        cluster.addNode();
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> cluster.listNodes().stream()
+                        .allMatch(node -> node.getRaftHost()
+                                .findLog(MetadataPlacement.GROUP_ID)
+                                .filter(log -> log.getMembers().size() == 3)
+                                .isPresent()));
+        awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());
     }
 
     private static CompletableFuture<Integer> incrementCounter(ClusterNode node) {

@@ -11,7 +11,6 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.ServiceException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -80,12 +79,14 @@ final class MetadataClient {
             RpcMethod<Q, R> method, Q request, long startNanos, Duration timeout) {
         Address known = leader;
         return (known == null ? searches.readValue() : completedFuture(known))
-                .thenCompose(address -> rpc.call(address, method, request, timeout))
-                .exceptionallyComposeAsync(
-                        failure -> {
-                            if (Objects.equals(known, leader)) {
+                .thenCompose(address -> rpc.call(address, method, request, timeout)
+                        .whenComplete((reply, failure) -> {
+                            if (failure != null && address.equals(leader)) {
                                 leader = null;
                             }
+                        }))
+                .exceptionallyComposeAsync(
+                        failure -> {
                             if (closed || System.nanoTime() - startNanos > RETRY_WINDOW_NANOS) {
                                 return failedFuture(createUnavailableError(failure));
                             }

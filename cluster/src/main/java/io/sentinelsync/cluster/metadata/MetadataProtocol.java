@@ -66,7 +66,8 @@ final class MetadataProtocol {
         if (copy.clusterId() != 0 && copy.clusterId() != leaderClusterId) {
             throw new ServiceException(ClusterError.CLUSTER_MISMATCH, """
                     The node's data belongs to clusterId=%x, but the leader has clusterId=%x. \
-                    Remedy: correct the node's initial nodes, or empty its data directory to join this cluster.\
+                    Remedy: correct the node's initial nodes, or empty the data directory of whichever \
+                    side does not belong to the intended cluster.\
                     """.formatted(copy.clusterId(), leaderClusterId));
         }
     }

@@ -18,7 +18,7 @@ import java.util.function.LongUnaryOperator;
 record HostContext(
         Member self,
         Rpc rpc,
-        RecoveryAdvisor advisor,
+        ClusterAdvisor advisor,
         Consumer<Throwable> onFatalError,
         Executor pool,
         RateLimiter snapshotLimiter,

@@ -38,6 +38,7 @@ final class InboundHandler {
     boolean mayBlock(RaftProtocol.AppendRequest request) {
         DivisionInfo info = division.getInfo();
         return !info.isFollower()
+                || info.getLeaderId() == null
                 || info.getCurrentTerm() != request.body().getLeaderTerm()
                 || request.header().lineage()
                         != member.getGroup().getDirectory().getManifest().lineage();
@@ -70,6 +71,7 @@ final class InboundHandler {
             if (division.getInfo().isCandidate()) {
                 transport.cancelCalls();
             }
+            member.getElectionTimer().restartTimer();
             group.setUnverified(request.unverified());
             member.setReplicatedIndex(request.replicatedIndex());
         }
@@ -84,7 +86,12 @@ final class InboundHandler {
             if (!member.isRunning()) {
                 throw new ServiceException(RaftError.LOG_CLOSED, "The log of %s has stopped.".formatted(group));
             }
-            return new RaftProtocol.AppendReply(canLead(), body);
+            return new RaftProtocol.AppendReply(
+                    canLead(),
+                    member.getHost()
+                            .advisor()
+                            .isReachable(request.header().sender().id()),
+                    body);
         });
     }
 
@@ -106,6 +113,9 @@ final class InboundHandler {
                 .clearLastEntry()
                 .clearShouldShutdown()
                 .build();
+        if (reply.getServerReply().getSuccess()) {
+            member.getElectionTimer().restartTimer();
+        }
         return new RaftProtocol.VoteReply(group.isUnverified(), reply);
     }
 

@@ -48,6 +48,10 @@ final class LeaderOperations {
     }
 
     CompletableFuture<Bytes> appendEntry(Bytes entry) {
+        if (!member.getAdapter().isLeading()) {
+            // A member that is changing its term holds the lock below while it waits for the disk.
+            return failedFuture(createNotLeaderError(null));
+        }
         int length = entry.length();
         CompletableFuture<RaftClientReply> reply;
         // Ratis's server lock keeps the fragments consecutive and the term unchanged since the leadership check.

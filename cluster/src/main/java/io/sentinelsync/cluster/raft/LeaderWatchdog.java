@@ -10,24 +10,26 @@ final class LeaderWatchdog {
         NONE,
         /** The leader hears from no majority, although its heartbeats may still arrive. */
         STEP_DOWN,
-        /** The leader's disk is persistently behind a follower's. */
+        /** The leader's disk is persistently behind a follower's, or no other node can call it. */
         HAND_OVER
     }
 
     private static final int MAX_TICKS_WITHOUT_QUORUM = 4;
-    private static final int LAG_PENALTY = 3;
-    private static final int MAX_LAG_SCORE = 10 * LAG_PENALTY;
+    private static final int FAULT_PENALTY = 3;
+    private static final int MAX_FAULT_SCORE = 10 * FAULT_PENALTY;
 
     private int ticksWithoutQuorum;
-    private int lagScore;
+    private int faultScore;
     private long previousFollowerIndex = -1;
 
     /** {@code followerIndex} is the highest index that any follower has synced. */
-    Action recordSample(boolean hasQuorum, long flushIndex, long followerIndex) {
+    Action recordSample(boolean hasQuorum, boolean reachable, long flushIndex, long followerIndex) {
         ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
-        lagScore = flushIndex < previousFollowerIndex ? lagScore + LAG_PENALTY : Math.max(0, lagScore - 1);
+        faultScore = !reachable || flushIndex < previousFollowerIndex
+                ? faultScore + FAULT_PENALTY
+                : Math.max(0, faultScore - 1);
         previousFollowerIndex = followerIndex;
-        if (ticksWithoutQuorum < MAX_TICKS_WITHOUT_QUORUM && lagScore < MAX_LAG_SCORE) {
+        if (ticksWithoutQuorum < MAX_TICKS_WITHOUT_QUORUM && faultScore < MAX_FAULT_SCORE) {
             return Action.NONE;
         }
         clearSamples();
@@ -36,7 +38,7 @@ final class LeaderWatchdog {
 
     void clearSamples() {
         ticksWithoutQuorum = 0;
-        lagScore = 0;
+        faultScore = 0;
         previousFollowerIndex = -1;
     }
 }

@@ -29,6 +29,7 @@ final class LogMaintenance {
         RaftServer.Division division = member.getDivision();
         if (!division.getInfo().isLeader()) {
             watchdog.clearSamples();
+            member.getElectionTimer().onTick();
             return;
         }
         long flushIndex = division.getRaftLog().getFlushIndex();
@@ -36,17 +37,22 @@ final class LogMaintenance {
         long highestIndex = -1;
         int voterCount = 1;
         int responsiveCount = 1;
+        boolean reachable = false;
         for (PipelinedAppender appender : member.getAppenders()) {
             appender.onTick();
             lowestIndex = Math.min(lowestIndex, appender.getMatchIndex());
             if (division.getRaftConf().getPeer(appender.getFollowerId()) != null) {
                 highestIndex = Math.max(highestIndex, appender.getMatchIndex());
                 voterCount++;
-                responsiveCount += appender.getSilenceNanos() < QUORUM_SILENCE_NANOS ? 1 : 0;
+                if (appender.getSilenceNanos() < QUORUM_SILENCE_NANOS) {
+                    responsiveCount++;
+                    reachable |= appender.reachesLeader();
+                }
             }
         }
         member.setReplicatedIndex(lowestIndex);
-        switch (watchdog.recordSample(2 * responsiveCount > voterCount, flushIndex, highestIndex)) {
+        switch (watchdog.recordSample(
+                2 * responsiveCount > voterCount, reachable || voterCount == 1, flushIndex, highestIndex)) {
             case NONE -> {}
             case STEP_DOWN -> {
                 LOG.warn(
@@ -59,7 +65,10 @@ final class LogMaintenance {
                 member.getLeaderOperations().stepDown();
             }
             case HAND_OVER -> {
-                LOG.warn("The leader of {} hands over: its disk is slower than a follower's", member.getGroup());
+                LOG.warn(
+                        "The leader of {} hands over: {}",
+                        member.getGroup(),
+                        reachable ? "its disk is slower than a follower's" : "no follower's node can call it");
                 member.getLeaderOperations().handOverLeadership();
             }
         }

@@ -1,5 +1,6 @@
 package io.sentinelsync.cluster.raft;
 
+import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +77,7 @@ final class MemberLifecycle {
                     false);
         }
         RaftServer.Division division = running.getDivision();
-        return new MemberReport(
+        var report = new MemberReport(
                 self.id(),
                 running.isCaughtUp(),
                 running.isCaughtUp() || isIntact(running.getLastEntry()),
@@ -87,16 +88,15 @@ final class MemberLifecycle {
                 division.getRaftLog().getLastCommittedIndex(),
                 RatisPeers.toMembers(division.getRaftConf().getAllPeers()),
                 barrierCommitted);
+        if (running.isElectedBelowFloor()) {
+            throw new ServiceException(RaftError.LOG_RECOVERING, "The log of %s is being discarded.".formatted(group));
+        }
+        return report;
     }
 
     void startRecovered(RestartRule.Decision decision) throws IOException {
         MemberReport best = decision.best();
-        if (summary.voters().size() <= 2
-                && best.voters().size() > summary.voters().size()
-                && summary.lastEntry().precedes(best.lastEntry())) {
-            // The disk predates the group's growth. A sole voter would elect itself without a vote request to refuse.
-            discardLog();
-        }
+
         boolean unverified = decision.verdict() == RestartRule.Verdict.RESUME_UNVERIFIED;
         long termGap = unverified && best.voters().contains(self)
                 ? UNVERIFIED_TERM_GAP + ThreadLocalRandom.current().nextInt(UNVERIFIED_TERM_GAP)

@@ -67,6 +67,7 @@ final class PipelinedAppender extends LogAppenderBase {
     private final InlineSerialExecutor executor;
     private volatile boolean running;
     private volatile boolean followerCanLead;
+    private volatile boolean followerReachesLeader = true;
     private volatile long lastTroubleNanos = System.nanoTime();
     private volatile long purgeHoldEndNanos = System.nanoTime();
     private volatile Mode mode;
@@ -124,6 +125,11 @@ final class PipelinedAppender extends LogAppenderBase {
     /** Returns whether the follower receives a snapshot or replays the entries after one. */
     boolean holdsPurge() {
         return mode == Mode.SNAPSHOTTING || System.nanoTime() - purgeHoldEndNanos < 0;
+    }
+
+    /** Returns whether calls from the follower's node reach this node, as calls from gateways must. */
+    boolean reachesLeader() {
+        return followerReachesLeader;
     }
 
     long getSilenceNanos() {
@@ -351,6 +357,7 @@ final class PipelinedAppender extends LogAppenderBase {
             return null;
         }
         getFollower().updateLastRpcResponseTime();
+        followerReachesLeader = reply.reachesLeader();
         return reply.body();
     }
 

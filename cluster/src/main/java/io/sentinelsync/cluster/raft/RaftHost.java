@@ -17,11 +17,11 @@ public interface RaftHost extends AutoCloseable {
      * machine fails, and must stop the node without blocking.
      */
     static RaftHost start(NodeId nodeId, Path directory, Rpc rpc, Consumer<Throwable> onFatalError) {
-        return start(nodeId, directory, rpc, RecoveryAdvisor.NONE, onFatalError);
+        return start(nodeId, directory, rpc, ClusterAdvisor.NONE, onFatalError);
     }
 
     static RaftHost start(
-            NodeId nodeId, Path directory, Rpc rpc, RecoveryAdvisor advisor, Consumer<Throwable> onFatalError) {
+            NodeId nodeId, Path directory, Rpc rpc, ClusterAdvisor advisor, Consumer<Throwable> onFatalError) {
         return new RatisHost(nodeId, directory, rpc, advisor, onFatalError);
     }
 

@@ -72,13 +72,14 @@ final class RaftProtocol {
         }
     }
 
-    record AppendReply(boolean canLead, AppendEntriesReplyProto body) {
+    record AppendReply(boolean canLead, boolean reachesLeader, AppendEntriesReplyProto body) {
         void writeTo(BinaryWriter writer) {
-            writeProto(body, writer.writeBoolean(canLead));
+            writeProto(body, writer.writeBoolean(canLead).writeBoolean(reachesLeader));
         }
 
         static AppendReply readFrom(BinaryReader reader) {
-            return new AppendReply(reader.readBoolean(), readProto(AppendEntriesReplyProto.parser(), reader));
+            return new AppendReply(
+                    reader.readBoolean(), reader.readBoolean(), readProto(AppendEntriesReplyProto.parser(), reader));
         }
     }
 

@@ -43,7 +43,7 @@ final class RatisHost implements RaftHost {
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(createThreadFactory("raft-timer"));
 
-    RatisHost(NodeId nodeId, Path directory, Rpc rpc, RecoveryAdvisor advisor, Consumer<Throwable> onFatalError) {
+    RatisHost(NodeId nodeId, Path directory, Rpc rpc, ClusterAdvisor advisor, Consumer<Throwable> onFatalError) {
         this.directory = directory;
         // Never shut down, so that late callbacks can still run; idle threads end by themselves.
         var pool = new ThreadPoolExecutor(

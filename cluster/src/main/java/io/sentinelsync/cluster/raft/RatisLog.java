@@ -200,6 +200,11 @@ final class RatisLog implements ReplicatedLog {
                         () -> runLifecycleStep(() -> handleClosedServer(member)).join(), group::reportFatalError);
                 return;
             }
+            if (member.isElectedBelowFloor()) {
+                runInBackground(
+                        () -> runLifecycleStep(() -> discardDivergedLog(member)).join(), group::reportFatalError);
+                return;
+            }
             maintenance.superviseLeadership(member);
             if (System.nanoTime() - nextPurgeNanos > 0) {
                 nextPurgeNanos = System.nanoTime() + PURGE_INTERVAL_NANOS;
@@ -251,19 +256,24 @@ final class RatisLog implements ReplicatedLog {
 
     CompletableFuture<Boolean> handleChunk(RaftProtocol.SnapshotChunk chunk) {
         admitMessage(chunk.header());
-        return dispatchMessage(chunkExecutor, true, member -> {
-            receiver.writeChunk(chunk);
-            return completedFuture(true);
-        });
+        return runSnapshotStep(() -> receiver.writeChunk(chunk));
     }
 
     CompletableFuture<Boolean> handleInstall(RaftProtocol.InstallRequest request) {
         admitMessage(request.header());
+        return runSnapshotStep(() -> receiver.finishTransfer(
+                request,
+                files -> runLifecycleStep(() -> installSnapshot(request, files)).join()));
+    }
+
+    private CompletableFuture<Boolean> runSnapshotStep(CheckedRunnable<IOException> step) {
         return dispatchMessage(chunkExecutor, true, member -> {
-            receiver.finishTransfer(
-                    request,
-                    files -> runLifecycleStep(() -> installSnapshot(request, files))
-                            .join());
+            try {
+                step.run();
+            } catch (IOException e) {
+                group.reportFatalError(e);
+                throw e;
+            }
             return completedFuture(true);
         });
     }
@@ -311,7 +321,7 @@ final class RatisLog implements ReplicatedLog {
 
     private void discardDivergedLog(RatisMember member) throws IOException {
         if (member.equals(lifecycle.getMember())) {
-            LOG.warn("Discarding the log of {}: the group resumed without entries that it had committed", group);
+            LOG.warn("Discarding the log of {}: it has committed entries that the rest of the group lacks", group);
             lifecycle.discardLog();
             probe = new RecoveryProbe(group.getHost(), group.getGroupId(), lifecycle.createReport(false), contacts);
             recovering = true;

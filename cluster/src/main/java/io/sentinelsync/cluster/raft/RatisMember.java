@@ -27,10 +27,12 @@ final class RatisMember {
     private final RaftServer.Division division;
     private final LeaderOperations leader;
     private final InboundHandler inbound;
+    private final ElectionTimer electionTimer;
     private final List<PipelinedAppender> appenders = new CopyOnWriteArrayList<>();
     private volatile long campaignAllowedNanos = System.nanoTime();
     private volatile long replicatedIndex;
     private volatile boolean stopping;
+    private volatile boolean electedBelowFloor;
     private volatile boolean outsideConfiguration;
 
     /** {@code initialVoters} is the configuration of an empty log; without any, the member waits for a leader. */
@@ -61,6 +63,7 @@ final class RatisMember {
         division = server.getDivision(group.getDirectory().getRatisGroupId());
         leader = new LeaderOperations(this, division);
         inbound = new InboundHandler(this, division, transport);
+        electionTimer = new ElectionTimer(this, transport);
     }
 
     void startServer() throws IOException {
@@ -86,7 +89,10 @@ final class RatisMember {
     }
 
     boolean isRunning() {
-        return !stopping && !group.isStopped() && division.getInfo().isAlive();
+        return !stopping
+                && !electedBelowFloor
+                && !group.isStopped()
+                && division.getInfo().isAlive();
     }
 
     GroupContext getGroup() {
@@ -107,6 +113,10 @@ final class RatisMember {
 
     LeaderOperations getLeaderOperations() {
         return leader;
+    }
+
+    ElectionTimer getElectionTimer() {
+        return electionTimer;
     }
 
     InboundHandler getInboundHandler() {
@@ -140,6 +150,20 @@ final class RatisMember {
 
     boolean isCaughtUp() {
         return !getLastEntry().precedes(group.getVoteFloor());
+    }
+
+    /**
+     * Silences a member that won an election before it had caught up. That needs no vote request, which could be refused,
+     * while it replays a part of the log in which it was the sole voter.
+     */
+    void checkElection() {
+        if (!isCaughtUp()) {
+            electedBelowFloor = true;
+        }
+    }
+
+    boolean isElectedBelowFloor() {
+        return electedBelowFloor;
     }
 
     boolean mayCampaign() {

@@ -14,7 +14,7 @@ final class RatisSettings {
     static final SizeInBytes MAX_RECORD_SIZE = SizeInBytes.valueOf(Fragments.MAX_FRAGMENT_BYTES + 4096L);
 
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 250;
-    private static final int MAX_ELECTION_TIMEOUT_MILLIS = 400;
+    private static final int MAX_ELECTION_TIMEOUT_MILLIS = 700;
 
     private RatisSettings() {}
 

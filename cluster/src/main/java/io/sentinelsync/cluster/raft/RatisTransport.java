@@ -33,6 +33,9 @@ import org.apache.ratis.util.IOUtils;
 final class RatisTransport implements ServerFactory, RaftServerRpc {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
+    /** A pre-vote needs no disk, and a rejected candidate waits this long for a silent voter. */
+    private static final Duration PRE_VOTE_TIMEOUT = Duration.ofMillis(300);
+
     private final RatisMember member;
     private final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
 
@@ -51,8 +54,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             throw new IOException("This member does not campaign until it has caught up");
         }
         Member voter = getReceiver(request.getServerRequest());
-        RaftProtocol.VoteReply reply =
-                callMember(voter, RaftProtocol.VOTE, new RaftProtocol.VoteRequest(member.createHeader(voter), request));
+        RaftProtocol.VoteReply reply = callMember(
+                voter,
+                RaftProtocol.VOTE,
+                new RaftProtocol.VoteRequest(member.createHeader(voter), request),
+                request.getPreVote() ? PRE_VOTE_TIMEOUT : CALL_TIMEOUT);
         if (reply.unverified() && member.getDivision().getInfo().isCandidate()) {
             member.getGroup().setUnverified(true);
         }
@@ -66,7 +72,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         return callMember(
                 target,
                 RaftProtocol.START_ELECTION,
-                new RaftProtocol.ElectionRequest(member.createHeader(target), request));
+                new RaftProtocol.ElectionRequest(member.createHeader(target), request),
+                CALL_TIMEOUT);
     }
 
     @Override
@@ -118,8 +125,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
 
     @SuppressWarnings("CollectionUndefinedEquality") // Calls are compared by identity.
-    private <Q, R> R callMember(Member receiver, RpcMethod<Q, R> method, Q request) throws IOException {
-        CompletableFuture<R> call = member.getHost().rpc().call(receiver.address(), method, request, CALL_TIMEOUT);
+    private <Q, R> R callMember(Member receiver, RpcMethod<Q, R> method, Q request, Duration timeout)
+            throws IOException {
+        CompletableFuture<R> call = member.getHost().rpc().call(receiver.address(), method, request, timeout);
         pendingCalls.add(call);
         try {
             return IOUtils.getFromFuture(call, method::name);

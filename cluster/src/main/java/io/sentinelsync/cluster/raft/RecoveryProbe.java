@@ -50,8 +50,15 @@ final class RecoveryProbe {
         long witnessedIndex = host.getSeenIndex(groupId);
         for (CompletableFuture<RaftProtocol.ProbeReply> call : calls) {
             RaftProtocol.ProbeReply reply = call.join();
-            witnessedIndex = Math.max(witnessedIndex, reply.seenIndex());
             MemberReport report = reply.report();
+            if (report != null
+                    && local.lineage() != 0
+                    && report.lineage() != 0
+                    && report.lineage() != local.lineage()) {
+                // It belongs to a separately founded group, whose indexes mean nothing here.
+                continue;
+            }
+            witnessedIndex = Math.max(witnessedIndex, reply.seenIndex());
             if (report != null && !report.id().equals(local.id())) {
                 reports.put(report.id(), report);
                 contacts.addAll(report.voters());

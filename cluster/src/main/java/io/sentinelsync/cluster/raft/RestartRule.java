@@ -54,9 +54,9 @@ final class RestartRule {
     private RestartRule() {}
 
     static Decision decideRestart(MemberReport local, Collection<MemberReport> others, Evidence evidence) {
-        List<MemberReport> reports = Stream.concat(Stream.of(local), others.stream())
-                .filter(report -> local.lineage() == 0 || report.lineage() == 0 || report.lineage() == local.lineage())
-                .toList();
+        List<MemberReport> reports =
+                Stream.concat(Stream.of(local), others.stream()).toList();
+
         long term = reports.stream().mapToLong(MemberReport::term).max().orElseThrow();
         for (MemberReport report : reports) {
             if (report.barrierCommitted()) {

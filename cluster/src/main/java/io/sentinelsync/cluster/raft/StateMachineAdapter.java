@@ -12,6 +12,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -164,6 +166,13 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
 
     @Override
+    public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leaderId) {
+        if (self.getPeerId().equals(leaderId)) {
+            member.checkElection();
+        }
+    }
+
+    @Override
     public void notifyLeaderReady() {
         announceLeadership();
     }
@@ -189,6 +198,6 @@ final class StateMachineAdapter extends BaseStateMachine {
     private long findLeadingTerm() {
         DivisionInfo info = member.getDivision().getInfo();
         long term = info.getCurrentTerm();
-        return !suspended && info.isLeader() && info.isLeaderReady() ? term : NOT_LEADING;
+        return !suspended && member.isRunning() && info.isLeader() && info.isLeaderReady() ? term : NOT_LEADING;
     }
 }

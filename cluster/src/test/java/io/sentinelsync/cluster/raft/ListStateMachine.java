@@ -16,7 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Keeps the hash of every applied entry, in a file after each flush. */
-final class ListStateMachine implements LogStateMachine {
+public final class ListStateMachine implements LogStateMachine {
     record State(long index, List<Long> hashes) {}
 
     final AtomicInteger installCount = new AtomicInteger();
@@ -28,12 +28,12 @@ final class ListStateMachine implements LogStateMachine {
     private final List<Long> hashes = new ArrayList<>();
     private long index;
 
-    ListStateMachine(Path file) throws IOException {
+    public ListStateMachine(Path file) throws IOException {
         this.file = file;
         loadState();
     }
 
-    synchronized List<Long> getHashes() {
+    public synchronized List<Long> getHashes() {
         return List.copyOf(hashes);
     }
 

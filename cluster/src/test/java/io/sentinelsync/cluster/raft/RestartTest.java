@@ -86,6 +86,24 @@ class RestartTest {
     }
 
     @Test
+    void diskFromBeforeGrowthDoesNotLeadAsSoleVoter() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            group.awaitConvergence();
+            group.stopNodes(0);
+            group.backUpDisk(0);
+            group.startNodes(0, 1, 2);
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 1, 2)));
+            group.awaitConvergence();
+            group.stopNodes(0, 1, 2);
+            group.restoreDisk(0);
+            group.startNodes(1, 0);
+            group.assertNoLeader();
+            group.startNodes(2);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
     void bareMajorityResumesUnverifiedWhenSecondMemberRestartsIntact() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             group.awaitConvergence();

@@ -1,10 +1,11 @@
 package io.sentinelsync.cluster.raft;
 
+import io.sentinelsync.core.NodeId;
 import java.util.List;
 
-/** What the restart rule can learn from the cluster's metadata. Methods must not block. */
-public interface RecoveryAdvisor {
-    RecoveryAdvisor NONE = new RecoveryAdvisor() {};
+/** What the logs can learn from the rest of the cluster. Methods must not block. */
+public interface ClusterAdvisor {
+    ClusterAdvisor NONE = new ClusterAdvisor() {};
 
     /** Returns the nodes that may have seen committed entries without being members. */
     default List<Member> listWitnesses() {
@@ -14,5 +15,10 @@ public interface RecoveryAdvisor {
     /** Returns whether the group is recorded as never having had a leader, so that a majority may found it. */
     default boolean isNewGroup(long groupId) {
         return false;
+    }
+
+    /** Returns whether calls from this node reach {@code nodeId}. */
+    default boolean isReachable(NodeId nodeId) {
+        return true;
     }
 }

@@ -1,0 +1,209 @@
+package io.sentinelsync.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.cluster.metadata.GroupPlacement;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementPlannerTest {
+    private static final NodeId FIRST_NODE = new NodeId("n0");
+
+    private final Map<NodeId, NodeHealth> health = new HashMap<>();
+    private MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
+    private int movedMemberCount;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 7, 12, 60})
+    void spreadsMembersAndLeadersEvenly(int nodeCount) {
+        createCluster(nodeCount);
+        assertBalanced(nodeCount);
+        assertThat(snapshot.get(MetadataPlacement.KEY).orElseThrow().members()).hasSize(Math.min(5, nodeCount));
+        assertThat(movedMemberCount).isZero();
+    }
+
+    @Test
+    void movesOnlyTheNewNodesShareWhenClusterGrows() {
+        createCluster(3);
+        IntStream.range(3, 9).forEach(index -> addNode(index, "a", EnumSet.allOf(Role.class)));
+        runUntilSettled();
+        assertBalanced(9);
+        assertThat(movedMemberCount).isEqualTo(24);
+    }
+
+    @Test
+    void coversAllZonesAndAvoidsGatewayOnlyNodes() {
+        createCluster(4);
+        addNode(4, "b", EnumSet.allOf(Role.class));
+        addNode(5, "c", EnumSet.allOf(Role.class));
+        addNode(6, "d", Set.of(Role.GATEWAY));
+        runUntilSettled();
+        assertThat(Stream.<GroupPlacement>concat(
+                        listPlacements().stream(), snapshot.get(MetadataPlacement.KEY).stream()))
+                .allSatisfy(group -> assertThat(group.members())
+                        .map(member -> member.id().value())
+                        .contains("n4", "n5")
+                        .doesNotContain("n6"));
+    }
+
+    @Test
+    void replacesNodeOnlyAfterTimeoutAndUsesItAgainOnlyOnceStable() {
+        createCluster(4);
+        List<StreamPlacement> initial = listPlacements();
+        setHealth(NodeHealth.UNREACHABLE);
+        assertThat(listPlacements()).isEqualTo(initial);
+        setHealth(NodeHealth.TIMED_OUT);
+        setHealth(NodeHealth.SETTLING);
+        assertThat(listPlacements())
+                .allMatch(placement ->
+                        !placement.hasMember(FIRST_NODE) && placement.members().size() == 3);
+        setHealth(NodeHealth.STABLE);
+        assertBalanced(4);
+    }
+
+    @Test
+    void keepsFailedMemberWithoutReplacementButMovesItsLeaders() {
+        createCluster(3);
+        setHealth(NodeHealth.TIMED_OUT);
+        assertThat(listPlacements())
+                .allMatch(placement -> placement.hasMember(FIRST_NODE)
+                        && !placement.preferredLeader().equals(FIRST_NODE));
+    }
+
+    @Test
+    void drainingNodeKeepsMembershipsButLeadsNothing() {
+        createCluster(4);
+        editNode(FIRST_NODE, node -> node.withLifecycle(NodeLifecycle.DRAINING));
+        assertThat(movedMemberCount).isZero();
+        assertThat(listPlacements()).map(StreamPlacement::preferredLeader).doesNotContain(FIRST_NODE);
+    }
+
+    @Test
+    void deletesRemovedNodeOnlyAfterStorageHasReleasedIt() {
+        createCluster(3);
+        editNode(FIRST_NODE, node -> node.withLifecycle(NodeLifecycle.REMOVING));
+        assertThat(snapshot.list(NodeRecord.TABLE)).hasSize(3);
+        editNode(FIRST_NODE, node -> node.withoutRole(Role.STORAGE));
+        assertBalanced(2);
+    }
+
+    @Test
+    void marksLogLostOnlyWhenFailedMajorityIsRemoved() {
+        createCluster(3);
+        health.put(new NodeId("n1"), NodeHealth.TIMED_OUT);
+        setHealth(NodeHealth.TIMED_OUT);
+        editNode(FIRST_NODE, node -> node.withLifecycle(NodeLifecycle.REMOVING));
+        assertThat(listPlacements()).noneMatch(StreamPlacement::logLost);
+        editNode(new NodeId("n1"), node -> node.withLifecycle(NodeLifecycle.REMOVING));
+        assertThat(listPlacements()).allMatch(StreamPlacement::logLost);
+    }
+
+    @Test
+    void removesPlacementWithItsStream() {
+        createCluster(3);
+        applyUpdate(changes -> changes.remove(StreamRecord.TABLE.getKey(new StreamId(1))));
+        runUntilSettled();
+        assertThat(listPlacements()).map(StreamPlacement::streamId).hasSize(11).doesNotContain(new StreamId(1));
+    }
+
+    private void createCluster(int nodeCount) {
+        IntStream.range(0, nodeCount).forEach(index -> addNode(index, "a", EnumSet.allOf(Role.class)));
+        applyUpdate(changes -> {
+            changes.put(
+                    MetadataPlacement.KEY,
+                    new MetadataPlacement(
+                            List.of(snapshot.list(NodeRecord.TABLE).get(0).toMember()), List.of()));
+            LongStream.rangeClosed(1, 12)
+                    .mapToObj(StreamId::new)
+                    .forEach(id ->
+                            changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "rules", 1, "", false)));
+        });
+        runUntilSettled();
+    }
+
+    private void addNode(int index, String zone, Set<Role> roles) {
+        var node = NodeRecord.createActive(new NodeId("n" + index), new Address("model", index), zone, roles);
+        applyUpdate(changes -> changes.put(NodeRecord.TABLE.getKey(node.id()), node));
+    }
+
+    private void editNode(NodeId id, UnaryOperator<NodeRecord> editor) {
+        MetadataKey<NodeRecord> key = NodeRecord.TABLE.getKey(id);
+        applyUpdate(changes -> changes.put(key, editor.apply(snapshot.get(key).orElseThrow())));
+        runUntilSettled();
+    }
+
+    private void setHealth(NodeHealth firstNodeHealth) {
+        health.put(FIRST_NODE, firstNodeHealth);
+        runUntilSettled();
+    }
+
+    /** Alternates the planner with group leaders that complete every change at once. */
+    private void runUntilSettled() {
+        for (int step = 0;
+                applyUpdate(changes ->
+                        PlacementPlanner.planStep(snapshot, id -> health.getOrDefault(id, NodeHealth.STABLE), changes));
+                step++) {
+            assertThat(step).as("planner steps").isLessThan(100);
+            applyUpdate(changes -> {
+                changes.put(
+                        MetadataPlacement.KEY,
+                        new MetadataPlacement(
+                                snapshot.get(MetadataPlacement.KEY)
+                                        .orElseThrow()
+                                        .listTargetVoters(),
+                                List.of()));
+                for (StreamPlacement placement : listPlacements()) {
+                    movedMemberCount += placement.leavingMembers().size();
+                    changes.put(StreamPlacement.TABLE.getKey(placement.streamId()), placement.withTargetVotersOnly());
+                }
+            });
+        }
+    }
+
+    private boolean applyUpdate(Consumer<MetadataChanges> updater) {
+        var changes = new MetadataChanges();
+        updater.accept(changes);
+        snapshot = snapshot.applyChanges(snapshot.getVersion() + 1, changes);
+        return !changes.isEmpty();
+    }
+
+    private List<StreamPlacement> listPlacements() {
+        return snapshot.list(StreamPlacement.TABLE);
+    }
+
+    private void assertBalanced(int nodeCount) {
+        int memberCount = 12 * Math.min(3, nodeCount);
+        assertThat(listPlacements()).flatMap(StreamPlacement::members).hasSize(memberCount);
+        assertThat(snapshot.list(NodeRecord.TABLE)).hasSize(nodeCount).allSatisfy(node -> {
+            assertThat(listPlacements())
+                    .filteredOn(placement -> placement.hasMember(node.id()))
+                    .hasSizeBetween(memberCount / nodeCount, (memberCount + nodeCount - 1) / nodeCount);
+            assertThat(listPlacements())
+                    .filteredOn(placement -> placement.preferredLeader().equals(node.id()))
+                    .hasSizeBetween(12 / nodeCount, (11 + nodeCount) / nodeCount);
+        });
+    }
+}
