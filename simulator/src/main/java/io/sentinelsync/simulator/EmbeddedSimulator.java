@@ -3,17 +3,16 @@ package io.sentinelsync.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.NodeId;
-import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +20,6 @@ import org.slf4j.LoggerFactory;
 public final class EmbeddedSimulator implements AutoCloseable {
     public static final String DATABASE = "app";
     private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedSimulator.class);
-
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a node that is not running. */
-    private static final int MIN_PORT = 20_000;
-
-    private static final int MAX_PORT = 32_000;
 
     private final List<SimulatorConfig.Node> nodes;
     private final Function<NodeId, SimulatorConfig> configFactory;
@@ -65,11 +59,7 @@ public final class EmbeddedSimulator implements AutoCloseable {
 
     /** Returns nodes whose loopback ports are free now. */
     public static List<SimulatorConfig.Node> allocateNodes(int nodeCount) {
-        Iterator<Address> addresses = ThreadLocalRandom.current()
-                .ints(MIN_PORT, MAX_PORT)
-                .distinct()
-                .mapToObj(port -> new Address("127.0.0.1", port))
-                .filter(EmbeddedSimulator::isFree)
+        Iterator<Address> addresses = Stream.generate(() -> new Address("127.0.0.1", FreePorts.allocatePort()))
                 .iterator();
         return IntStream.rangeClosed(1, nodeCount)
                 .mapToObj(number -> new SimulatorConfig.Node(
@@ -104,14 +94,5 @@ public final class EmbeddedSimulator implements AutoCloseable {
     @Override
     public void close() {
         runningNodes.keySet().forEach(this::stopNode);
-    }
-
-    private static boolean isFree(Address address) {
-        try (var socket = new ServerSocket()) {
-            socket.bind(address.toSocketAddress());
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

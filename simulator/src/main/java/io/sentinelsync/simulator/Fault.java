@@ -77,7 +77,7 @@ public sealed interface Fault {
     /** Cursors return empty batches and do not advance. */
     record HoldStream(List<String> streams, Duration duration) implements OfStreams, Timed {}
 
-    /** A cursor or token behind retention continues at the oldest retained event without an error. */
+    /** Behind retention, a token or a cursor that has delivered nothing yet continues without an error. */
     record SkipLostHistory(List<String> streams, Duration duration) implements OfStreams, Timed {}
 
     /** {@code getMore} does not wait for {@code maxTimeMS}. */

@@ -150,6 +150,9 @@ class FaultTest {
 
         assertThat(faulty.readIds(1)).containsExactly(2);
         assertFailsWithCode(136, "position", healthy::fetchBatch);
+        simulator.insertItems(3);
+        simulator.getControl().setBehavior(SourceBehavior.createDefault().withRetention(0, 1));
+        assertFailsWithCode(136, "position", faulty::fetchBatch);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.sentinelsync.bench.cluster.ClusterDescriptor.ServiceNode;
 import io.sentinelsync.bench.cluster.ClusterDescriptor.SourceNode;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.simulator.SimulatorConfig;

@@ -61,6 +61,7 @@ public final class ChangeCursor implements ServerCursor {
     private final long startMillis;
     private long passedIndex;
     private long tokenIndex;
+    private boolean hasDeliveredEvents;
     private long deliveryDelayNanos;
     private long nextRedrawNanos = System.nanoTime();
 
@@ -127,7 +128,7 @@ public final class ChangeCursor implements ServerCursor {
                 LockSupport.parkNanos(FAULT_CHECK_INTERVAL_NANOS);
                 continue;
             }
-            passedIndex = rules.resolveCursor(passedIndex, origin.stateVersion());
+            passedIndex = rules.resolveCursor(passedIndex, origin.stateVersion(), hasDeliveredEvents);
             long pauseNanos =
                     rules.hasFault(Fault.HoldStream.class) ? FAULT_CHECK_INTERVAL_NANOS : collectEvents(batch, rules);
             long remainingNanos = deadlineNanos - System.nanoTime();
@@ -140,6 +141,7 @@ public final class ChangeCursor implements ServerCursor {
                 break;
             }
         }
+        hasDeliveredEvents |= !batch.isEmpty();
         if (!batch.isEmpty() || view.getBehavior().emptyBatchToken()) {
             tokenIndex = passedIndex;
         }

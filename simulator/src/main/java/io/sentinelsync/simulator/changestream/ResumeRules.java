@@ -38,7 +38,7 @@ record ResumeRules(LogHead head, String stream, long nowMillis) {
     }
 
     /** Returns where a cursor at {@code commitIndex}, opened at {@code stateVersion}, continues, or throws its error. */
-    long resolveCursor(long commitIndex, int stateVersion) {
+    long resolveCursor(long commitIndex, int stateVersion, boolean hasDeliveredEvents) {
         checkNotBlocked();
         for (InjectedFault injected : listFaultsAfter(stateVersion)) {
             checkNotInvalidated(injected.fault());
@@ -46,7 +46,7 @@ record ResumeRules(LogHead head, String stream, long nowMillis) {
                 throw ServerCode.CURSOR_NOT_FOUND.createError("The server closed the cursor.");
             }
         }
-        if (commitIndex < head.truncatedIndex() && !hasFault(Fault.SkipLostHistory.class)) {
+        if (commitIndex < head.truncatedIndex() && (hasDeliveredEvents || !hasFault(Fault.SkipLostHistory.class))) {
             throw ServerCode.CAPPED_POSITION_LOST.createError(
                     "The change log no longer contains the cursor's position.");
         }

@@ -1,12 +1,18 @@
 package io.sentinelsync.simulator.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.simulator.query.RawDocuments;
+import io.sentinelsync.source.BsonScanner;
 import java.util.Arrays;
 import java.util.List;
+import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One command in the Raft log. Every voter executes it, with the same result.
@@ -46,6 +52,30 @@ public record Mutation(Kind kind, String target, boolean isFromService, boolean 
 
     <T> T decodeArgument(int index, Class<T> type) {
         return Json.decode(arguments.get(index), type);
+    }
+
+    /** Returns the top-level {@code _id} of the document that {@code statement} inserts or of its query, if any. */
+    @Nullable
+    BsonScanner findId(Bytes statement) {
+        return switch (kind) {
+            case INSERT -> RawDocuments.findElement(statement, RawDocuments.ID_FIELD);
+            case UPDATE, DELETE, FIND_AND_MODIFY -> {
+                BsonScanner query = RawDocuments.findElement(statement, kind == Kind.FIND_AND_MODIFY ? "query" : "q");
+                boolean hasQuery = query != null && query.getType() == BsonType.DOCUMENT;
+                yield hasQuery
+                        ? RawDocuments.findElement(requireNonNull(query).getValue(), RawDocuments.ID_FIELD)
+                        : null;
+            }
+            case BARRIER,
+                    CREATE,
+                    DROP,
+                    DROP_DATABASE,
+                    RENAME,
+                    ADD_TO_COUNTER,
+                    INJECT_FAULT,
+                    CLEAR_FAULTS,
+                    SET_BEHAVIOR -> null;
+        };
     }
 
     int estimateBytes() {

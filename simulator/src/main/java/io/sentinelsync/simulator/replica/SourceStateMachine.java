@@ -103,9 +103,9 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
             changeLog.applyRetention(transaction, head.state().resolveBehavior(config));
             var executor = new MutationExecutor(
                     transaction, new Database(transaction, changeLog, seededByName), config.database());
-            replies.writeList(
-                    reader.readList(Mutation::readFrom),
-                    (mutation, writer) -> writer.writeBytes(executor.executeMutation(mutation)));
+            List<Mutation> mutations = reader.readList(Mutation::readFrom);
+            transaction.prefetchDocuments(mutations);
+            replies.writeList(mutations, (mutation, writer) -> writer.writeBytes(executor.executeMutation(mutation)));
             List<EventBatch> batches = changeLog.finishTransaction(transaction);
             transaction.setCounter(Counters.ENTRY_INDEX, index);
             transaction.commit();

@@ -23,13 +23,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
 
 /** The layout of a voter's database, and reads of its committed content. Thread-safe. */
 final class SourceStore implements AutoCloseable {
     /** Collection ID and document key to the document, or to an empty value if a seeded document was deleted. */
-    static final RocksFamily DOCUMENTS =
-            new RocksFamily("documents", 4096, options -> options.setCompressionType(CompressionType.NO_COMPRESSION));
+    static final RocksFamily DOCUMENTS = new RocksFamily("documents", 4096, SourceStore::tuneForPointReads);
 
     /** Last commit index to {@link EventBatch}. Blob files are never rewritten, and vanish once all is truncated. */
     static final RocksFamily EVENTS = new RocksFamily(
@@ -98,6 +100,12 @@ final class SourceStore implements AutoCloseable {
         return counters;
     }
 
+    @Nullable
+    Bytes readValue(Bytes storedKey) {
+        byte[] value = rocks.get(DOCUMENTS, storedKey.toArray());
+        return value == null ? null : Bytes.wrap(value);
+    }
+
     /** Reads a few MB of the stored documents in the sorted {@code ranges}. */
     OverlayPage readPage(int collectionId, List<Range<DocumentKey>> ranges) {
         List<OverlayPage.Entry> entries = new ArrayList<>();
@@ -142,6 +150,21 @@ final class SourceStore implements AutoCloseable {
     @Override
     public void close() {
         rocks.close();
+    }
+
+    /** Every write reads its document on the one thread that applies the log; see journal/simulator.md. */
+    private static void tuneForPointReads(ColumnFamilyOptions options) {
+        options.setCompressionType(CompressionType.NO_COMPRESSION);
+        options.setMemtablePrefixBloomSizeRatio(0.01).setMemtableWholeKeyFiltering(true);
+        // With documents in blob files, the indexes and filters are small enough to stay in memory.
+        options.setTableFormatConfig(((BlockBasedTableConfig) options.tableFormatConfig())
+                .setIndexType(IndexType.kBinarySearch)
+                .setPartitionFilters(false)
+                .setCacheIndexAndFilterBlocks(false));
+        options.setEnableBlobFiles(true)
+                .setMinBlobSize(256)
+                .setEnableBlobGarbageCollection(true)
+                .setBlobGarbageCollectionAgeCutoff(0.15);
     }
 
     /** Returns whether the visit reached the last value. */

@@ -1,12 +1,10 @@
 package io.sentinelsync.simulator.replica;
 
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.simulator.query.RawDocuments;
 import io.sentinelsync.source.BsonScanner;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.bson.BsonType;
 
 /** Computes the queueing delays of the per-document write limit and the shared scan limit. Thread-safe; no clock. */
 final class Throttle {
@@ -25,8 +23,7 @@ final class Throttle {
 
     /** Reserves a write to each document that {@code mutation} selects by {@code _id}, and returns the longest wait. */
     synchronized long reserveWrite(Mutation mutation, double writesPerSecond, long nowNanos) {
-        boolean isUpdate = mutation.kind() == Mutation.Kind.UPDATE;
-        if (writesPerSecond == 0 || (!isUpdate && mutation.kind() != Mutation.Kind.FIND_AND_MODIFY)) {
+        if (writesPerSecond == 0 || mutation.kind() == Mutation.Kind.INSERT) {
             return 0;
         }
         for (Iterator<Long> oldest = nextWriteNanos.values().iterator();
@@ -36,10 +33,7 @@ final class Throttle {
         long intervalNanos = (long) (NANOS_PER_SECOND / writesPerSecond);
         long maxDelayNanos = 0;
         for (Bytes statement : mutation.arguments()) {
-            BsonScanner query = RawDocuments.findElement(statement, isUpdate ? "q" : "query");
-            BsonScanner id = query == null || query.getType() != BsonType.DOCUMENT
-                    ? null
-                    : RawDocuments.findElement(query.getValue(), RawDocuments.ID_FIELD);
+            BsonScanner id = mutation.findId(statement);
             if (id != null) {
                 var target =
                         new Target(mutation.target(), Bytes.wrap(id.getValue().toArray()));

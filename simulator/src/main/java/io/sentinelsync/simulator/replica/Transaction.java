@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -36,6 +37,7 @@ final class Transaction implements AutoCloseable {
     private final NavigableMap<Bytes, PendingWrite> pendingWrites = new TreeMap<>();
     private final int initialVersion;
     private SourceState state;
+    private Map<Bytes, Optional<Bytes>> prefetchedValues = Map.of();
 
     /** Updates {@code counters} in place; a failed transaction stops the node. */
     Transaction(SourceStore store, SourceState state, Map<String, Long> counters, long timeMicros) {
@@ -81,16 +83,20 @@ final class Transaction implements AutoCloseable {
         setCounter(name, getCounter(name) + increment);
     }
 
+    void prefetchDocuments(List<Mutation> mutations) {
+        prefetchedValues = DocumentPrefetcher.prefetchValues(store, state, mutations);
+    }
+
     /** Returns the stored value, which is empty for a tombstone, or null if there is none. */
     @Nullable
     Bytes readValue(int collectionId, DocumentKey key) {
-        byte[] storedKey = SourceStore.encodeDocumentKey(collectionId, key);
-        PendingWrite pending = pendingWrites.get(Bytes.wrap(storedKey));
+        Bytes storedKey = Bytes.wrap(SourceStore.encodeDocumentKey(collectionId, key));
+        PendingWrite pending = pendingWrites.get(storedKey);
         if (pending != null) {
             return pending.isRemoval() ? null : pending.document();
         }
-        byte[] value = store.getRocks().get(SourceStore.DOCUMENTS, storedKey);
-        return value == null ? null : Bytes.wrap(value);
+        Optional<Bytes> prefetched = prefetchedValues.get(storedKey);
+        return prefetched == null ? store.readValue(storedKey) : prefetched.orElse(null);
     }
 
     OverlayPage readPage(int collectionId, List<Range<DocumentKey>> ranges) {

@@ -1,4 +1,4 @@
-package io.sentinelsync.bench.cluster;
+package io.sentinelsync.core;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Finds ports for child processes, below the ephemeral range so that no outgoing connection takes one meanwhile. */
+/** Finds ports for local nodes, below the ephemeral range so that no outgoing connection takes one meanwhile. */
 public final class FreePorts {
     private static final int FIRST_PORT = 20_000;
     private static final int BLOCK_SIZE = 64;
