@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
         showDefaultValues = true,
         versionProvider = Main.VersionProvider.class,
         subcommands = {
+            DemoCommand.class,
             NodeCommand.class,
             ClusterCommand.class,
             RulesCommand.class,

@@ -64,6 +64,11 @@ public final class SdkTablet implements AutoCloseable {
 
     /** Connects to {@code syncUrl}, replacing any current connection. */
     public void connect(String syncUrl) {
+        connect(syncUrl, token);
+    }
+
+    /** Connects with {@code token} instead of the one that the tablet started with. */
+    public void connect(String syncUrl, String token) {
         Map<String, String> endpoints = Map.of("syncUrl", syncUrl, "backendUrl", backendUrl, "token", token);
         sendCommand(Map.of("name", "connect", "endpoints", endpoints, "options", options));
     }

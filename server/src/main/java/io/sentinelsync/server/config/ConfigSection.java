@@ -78,12 +78,17 @@ final class ConfigSection {
     }
 
     <T> T getValue(String key, Class<T> type) {
-        return findValue(key, type)
-                .orElseThrow(() -> listUnknownKeys()
-                        .filter(unknown -> computeDistance(unknown, key) <= MAX_TYPO_DISTANCE)
-                        .findFirst()
-                        .map(this::createUnknownKeyError)
-                        .orElseGet(() -> createError(key, "This key is required.")));
+        return findValue(key, type).orElseThrow(() -> createMissingKeyError(key));
+    }
+
+    /** Reports that one of {@code keys} is required, or the unknown key that probably misspells it. */
+    ServiceException createMissingKeyError(String... keys) {
+        return listUnknownKeys()
+                .filter(unknown ->
+                        Arrays.stream(keys).anyMatch(key -> computeDistance(unknown, key) <= MAX_TYPO_DISTANCE))
+                .findFirst()
+                .map(this::createUnknownKeyError)
+                .orElseGet(() -> createError(String.join(" or ", keys), "This key is required."));
     }
 
     <T> List<T> getValues(String key, Class<T> type) {

@@ -169,13 +169,18 @@ public record NodeConfig(
     }
 
     private static GatewaySettings readGateway(ConfigSection gateway, String database) {
+        List<String> inlineKeys = gateway.getJsonValues("inline_keys");
+        List<URI> jwksUrls = gateway.getValues("jwks_urls", URI.class);
+        if (inlineKeys.isEmpty() && jwksUrls.isEmpty()) {
+            throw gateway.createMissingKeyError("jwks_urls", "inline_keys");
+        }
         return gateway.overrideDefaults(
                 GatewaySettings.createDefault(
                         gateway.getValue("listen", Address.class),
                         readTls(gateway, false),
                         database,
-                        gateway.getJsonValues("inline_keys"),
-                        gateway.getValues("jwks_urls", URI.class)),
+                        inlineKeys,
+                        jwksUrls),
                 "tls",
                 "database",
                 "inlineKeys",

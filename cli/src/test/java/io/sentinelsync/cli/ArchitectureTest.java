@@ -1,0 +1,73 @@
+package io.sentinelsync.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    private static final List<String> MODULES = List.of(
+            "core",
+            "rules",
+            "source",
+            "cluster",
+            "sentinel",
+            "replicator",
+            "storage",
+            "gateway",
+            "server",
+            "simulator",
+            "bench",
+            "cli");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
+            .importPackages("io.sentinelsync");
+
+    @Test
+    void modulesDependOnlyOnEarlierModules() {
+        for (int index = 0; index < MODULES.size() - 1; index++) {
+            forbidDependencies(MODULES.get(index), MODULES.subList(index + 1, MODULES.size()));
+        }
+    }
+
+    @Test
+    void checkerAndSimulatorShareNoProtocolLogicWithService() {
+        List<String> service =
+                List.of("rules", "sentinel", "replicator", "storage", "gateway", "server", "cluster.feed");
+        forbidDependencies("bench", service);
+        forbidDependencies("simulator", service);
+    }
+
+    @Test
+    void protocolClassesUseNoClockOrInputOutput() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..replicator.protocol..", "..sentinel.protocol..")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.netty..", "org.rocksdb..", "com.mongodb..", "java.nio.file..", "..cluster.rpc..")
+                .check(CLASSES);
+    }
+
+    private static void forbidDependencies(String module, List<String> forbidden) {
+        noClasses()
+                .that()
+                .resideInAPackage("io.sentinelsync." + module + "..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(forbidden.stream()
+                        .map(name -> "io.sentinelsync." + name + "..")
+                        .toArray(String[]::new))
+                .check(CLASSES);
+    }
+}

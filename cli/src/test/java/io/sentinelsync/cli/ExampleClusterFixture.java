@@ -1,0 +1,79 @@
+package io.sentinelsync.cli;
+
+import static io.sentinelsync.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoDatabase;
+import io.sentinelsync.bench.cluster.LocalCluster;
+import io.sentinelsync.bench.cluster.LocalClusterSettings;
+import io.sentinelsync.cli.sdk.FieldOpsExample;
+import io.sentinelsync.cli.sdk.SdkTablet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test three nodes that serve the field-ops example, and a real SDK tablet of the user ana on node-1. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class ExampleClusterFixture {
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+    static final String TITLES = "SELECT title FROM work_orders ORDER BY id";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    LocalCluster cluster;
+    FieldOpsExample example;
+    SdkTablet tablet;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = LocalCluster.start(new LocalClusterSettings(directory).setSourceNodes(1, 1));
+        example = new FieldOpsExample(cluster, directory);
+        example.seedSource();
+        cluster.deployAndWait(FieldOpsExample.readRules());
+        tablet = example.connectTablet("ana", 0, SdkTablet.Options.HTTP);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        try (var unusedCluster = cluster;
+                var unusedExample = example) {
+            if (tablet != null) {
+                tablet.close();
+            }
+        }
+    }
+
+    String runOnCluster(String arguments) throws IOException {
+        return runCommand(arguments + " --directory " + directory);
+    }
+
+    /** Edits a work order on the tablet and requires that its confirmation keeps the edit. */
+    void confirmEdit(String notes) {
+        tablet.executeSql("UPDATE work_orders SET notes = ? WHERE id = 'wo-1'", notes);
+        tablet.waitForCheckpoint();
+        assertThat(tablet.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
+                .containsExactly(notes);
+    }
+
+    void writeToSource(Consumer<MongoDatabase> write) {
+        try (MongoClient client = MongoClients.create(cluster.getDescriptor().sourceUri())) {
+            write.accept(client.getDatabase(cluster.getDescriptor().database()));
+        }
+    }
+
+    long readTabletCheckpoint() {
+        return Long.parseLong(
+                tablet.queryValues("SELECT CAST(max(last_applied_op) AS TEXT) FROM ps_buckets WHERE name != '$local'")
+                        .get(0));
+    }
+}

@@ -1,0 +1,87 @@
+package io.sentinelsync.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sentinelsync.cluster.raft.Member;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+    private static final String SECRET = "secret-${not-a-variable}";
+    private static final String MINIMAL = """
+            node:
+              id: a
+              data_directory: data
+            cluster:
+              listen: 127.0.0.1:7002
+            source:
+              uri: ${SOURCE_URI:-mongodb://localhost}
+              database: app
+            admin:
+              listen: 127.0.0.1:7001
+              token: ${TOKEN}
+            gateway:
+              listen: 127.0.0.1:7000
+              jwks_urls: ["https://localhost/keys"]
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void substitutesEnvironmentVariablesAndDefaults() throws IOException {
+        NodeConfig config = readConfig(MINIMAL);
+
+        assertThat(config.admin().token()).isEqualTo(SECRET);
+        assertThat(config.source().uri()).isEqualTo("mongodb://localhost");
+        assertThat(config.cluster().initialNodes())
+                .containsExactly(new Member(new NodeId("a"), new Address("127.0.0.1", 7002)));
+        assertThat(config.toString()).doesNotContain(SECRET, "mongodb://");
+    }
+
+    @Test
+    void overridesNestedSettingsWithUnits() throws IOException {
+        NodeConfig config =
+                readConfig(MINIMAL + "  limits: {max_request_bytes: 1.5 MiB}\nstorage: {resume_window: 2d}\n");
+
+        assertThat(config.gateway().limits().maxRequestBytes()).isEqualTo(1_572_864);
+        assertThat(config.storage().resumeWindow()).isEqualTo(Duration.ofDays(2));
+    }
+
+    @Test
+    void readsByteOrderMarkAndCrlfLikeCleanFile() throws IOException {
+        assertThat(readConfig("\uFEFF" + MINIMAL.replace("\n", " \r\n"))).isEqualTo(readConfig(MINIMAL));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            gateway:        | gatway:                | gatway: Unknown key. Did you mean "gateway"?
+            data_directory: | data_dir:              | node.data_dir: Unknown key. Did you mean "data_directory"?
+            jwks_urls:      | jwks_url:              | gateway.jwks_url: Unknown key. Did you mean "jwks_urls"?
+            database: app   | retention: 1h          | source.database: This key is required.
+            ${TOKEN}        | ${MISSING}             | admin.token: Cannot resolve variable
+            ${TOKEN}        | hunter2                | admin.token: Expected at least 16 characters.
+            ${TOKEN}        | hunter2: x             | config.yaml:11:
+            127.0.0.1:7002  | 192.0.2.1:7002         | cluster.tls: Mutual TLS is required
+            127.0.0.1:7000  | 7000                   | gateway.listen: Expected host:port
+            """)
+    void namesKeyAndCauseOfError(String original, String replacement, String expectedMessage) {
+        assertThatThrownBy(() -> readConfig(MINIMAL.replace(original, replacement)))
+                .hasMessageContaining(expectedMessage)
+                .hasMessageNotContaining("hunter2");
+    }
+
+    private NodeConfig readConfig(String text) throws IOException {
+        return NodeConfig.readFile(Files.writeString(directory.resolve("config.yaml"), text), Map.of("TOKEN", SECRET));
+    }
+}
