@@ -136,6 +136,13 @@ class DocumentEvaluationTest {
     }
 
     @Test
+    void takesIdFromWildcard() {
+        assertThat(ALL_FIELDS.evaluateDocument("t", encodeDocument("{_id:1, id:2}")))
+                .extracting(BucketRow::id)
+                .containsExactly("2");
+    }
+
+    @Test
     void encodesRowOnceForDistinctBuckets() {
         SyncRules rules = compileRules(
                 formatStream("SELECT _id AS id FROM t WHERE auth.user_id() IN users OR owner = auth.user_id()"));

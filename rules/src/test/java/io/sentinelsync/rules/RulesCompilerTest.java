@@ -45,6 +45,7 @@ class RulesCompilerTest {
             SELECT id FROM t WHERE a > CURRENT_TIMESTAMP => CURRENT_TIMESTAMP is not supported
             SELECT id FROM t WHERE a > datetime('now') => cannot read the current time
             SELECT id FROM t; SELECT id FROM u => single SELECT
+            SELECT id FROM t WHERE a // 2 => comment must start with
             DELETE FROM t => must start with SELECT
             SELECT id FROM t WHERE a = 'x => unterminated
             SELECT id FROM t WHERE ownerId = 1 => Write "ownerId" in double quotes
@@ -149,6 +150,18 @@ class RulesCompilerTest {
                 .asString()
                 .contains("rules.yaml:6", "unauthenticated");
         assertThat(compileRules(rules + "    accept_potentially_dangerous_queries: true")
+                        .getWarnings())
+                .isEmpty();
+    }
+
+    @Test
+    void warnsAboutMisspelledCommonTable() {
+        assertThat(compileRules(formatStream("SELECT _id AS id FROM t WHERE crew IN my_crews"))
+                        .getWarnings())
+                .singleElement()
+                .asString()
+                .contains("my_crews is not a common table expression");
+        assertThat(compileRules(formatStream("SELECT _id AS id FROM t WHERE crew IN t.crews"))
                         .getWarnings())
                 .isEmpty();
     }

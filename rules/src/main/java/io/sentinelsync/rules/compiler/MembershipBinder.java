@@ -48,6 +48,7 @@ record MembershipBinder(SelectBinder select, ExpressionBinder expressions) {
             }
             var test = new Call(Operator.IN_JSON, value, array.json());
             if (isScalar(test)) {
+                warnIfBareName(right);
                 return test;
             }
         }
@@ -64,6 +65,21 @@ record MembershipBinder(SelectBinder select, ExpressionBinder expressions) {
             }
         }
         return createJoin(toRows(left), toRows(right));
+    }
+
+    /** A misspelled common table expression is a valid reference to a missing field, which matches nothing. */
+    private void warnIfBareName(Expression operand) {
+        if (select.options.dialect() == Dialect.EDITION_3_STREAM
+                && operand instanceof Column column
+                && column.getTable() == null) {
+            SqlToken name = select.query.getToken(column.getColumnName());
+            select.options
+                    .warnings()
+                    .accept(
+                            "%s is not a common table expression, so it is read as an array field. Qualify it with its table to confirm."
+                                    .formatted(name.image()),
+                            name.offset());
+        }
     }
 
     private Operand bindOperand(Expression operand) {

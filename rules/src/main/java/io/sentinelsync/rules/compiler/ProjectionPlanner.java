@@ -59,7 +59,10 @@ final class ProjectionPlanner {
                             "The query does not name an id column, and rows without one all get the empty ID. Add _id AS id.",
                             0);
         }
-        List<OutputColumn> columns = names.stream()
+        // The row's ID can come from * alone.
+        Stream<String> implicitNames = wildcard == Wildcard.NONE ? Stream.empty() : Stream.of("id");
+        List<OutputColumn> columns = Stream.concat(names.stream(), implicitNames)
+                .distinct()
                 .map(name -> new OutputColumn(
                         name, isEdition3 ? listCandidates(name, items) : List.of(mergeLegacyItems(name, items))))
                 .toList();
@@ -84,7 +87,7 @@ final class ProjectionPlanner {
     private static Candidate mergeLegacyItems(String name, List<Item> items) {
         List<Candidate> candidates = listCandidates(name, items);
         Candidate last = candidates.get(0);
-        if (!last.isOptional()) {
+        if (!last.isOptional() || candidates.size() == 1) {
             return last;
         }
         Candidate named = candidates.get(1);

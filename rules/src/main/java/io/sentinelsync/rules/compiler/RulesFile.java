@@ -72,7 +72,10 @@ final class RulesFile {
             return entries;
         }
         if (!(node instanceof MappingNode mapping)) {
-            throw createError(node, "Expected a mapping for %s.".formatted(description));
+            throw createError(
+                    node,
+                    "Expected a mapping for %s: entries of a key, a colon, an ordinary space and a value."
+                            .formatted(description));
         }
         for (NodeTuple entry : mapping.getValue()) {
             String key = readText(entry.getKeyNode(), "a key of " + description);

@@ -40,7 +40,7 @@ final class SqlNormalizer {
     private static final Set<String> SYMBOLS =
             splitWords("( ) [ ] , . ; :: = != <> < <= > >= + - * / % || & | << >> &&");
     private static final Set<String> UNSUPPORTED_KEYWORDS = splitWords(
-            "DISTINCT HAVING LIMIT OFFSET UNION INTERSECT EXCEPT LIKE ILIKE USING WITH COLLATE LATERAL LEFT RIGHT FULL "
+            "ALL ONLY DISTINCT HAVING LIMIT OFFSET UNION INTERSECT EXCEPT LIKE ILIKE USING WITH COLLATE LATERAL LEFT RIGHT FULL "
                     + "OUTER NATURAL CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP LOCALTIME LOCALTIMESTAMP");
     private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_$]*");
     private static final Pattern NUMBER = Pattern.compile("(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
@@ -78,9 +78,7 @@ final class SqlNormalizer {
         CCJSqlParser lexer = CCJSqlParserUtil.newParser(sql + "\n");
         int offset = 0;
         try {
-            for (Token token = lexer.getNextToken();
-                    token.kind != CCJSqlParserConstants.EOF;
-                    token = lexer.getNextToken()) {
+            for (Token token = readToken(lexer); token.kind != CCJSqlParserConstants.EOF; token = readToken(lexer)) {
                 offset = token.absoluteBegin - 1;
                 // The lexer reports blank lines, and a line with only a slash, as statement separators.
                 if (!token.image.isBlank()) {
@@ -92,9 +90,20 @@ final class SqlNormalizer {
             }
         } catch (TokenMgrException e) {
             throw new QueryException(
-                    offset, "SQL syntax error: an invalid character, or an unterminated quote or comment.");
+                    offset,
+                    "SQL syntax error: an invalid character such as a non-breaking space, or an unterminated quote or comment.");
         }
         return tokens;
+    }
+
+    private static Token readToken(CCJSqlParser lexer) {
+        Token token = lexer.getNextToken();
+        for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
+            if (!comment.image.startsWith("--") && !comment.image.startsWith("/*")) {
+                throw new QueryException(token.absoluteBegin - 1, "A SQL comment must start with -- or /*.");
+            }
+        }
+        return token;
     }
 
     private void rewriteToken(SqlToken token) {

@@ -82,8 +82,9 @@ final class SqlGenerator {
     }
 
     private String generateSelect() {
-        String columns = pickOne("_id AS id", "_id AS id", "_id AS id, x, doc", "*, _id AS id", "_id AS id, y AS x, *")
-                + ", " + generateRowExpression("", 3) + " AS " + pickOne("v", "v", "y");
+        String columns =
+                pickOne("*", "id", "x AS id", "_id AS id", "_id AS id, x, doc", "*, _id AS id", "_id AS id, y AS x, *")
+                        + ", " + generateRowExpression("", 3) + " AS " + pickOne("v", "v", "y");
         if (edition != 2 && random.nextInt(8) == 0) {
             return "SELECT " + columns
                     + (edition == 3 ? ", t.table_suffix() AS s FROM \"jo%\" t" : ", _table_suffix AS s FROM \"jo%\"");
