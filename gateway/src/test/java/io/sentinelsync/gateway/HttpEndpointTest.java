@@ -124,7 +124,7 @@ class HttpEndpointTest {
 
         JsonNode checkpoint = stream.readLine().required("checkpoint");
         assertThat(checkpoint.at("/buckets/0/subscriptions").toString()).isEqualTo("[{\"sub\":1}]");
-        assertThat(checkpoint.at("/buckets/0/priority").intValue()).isZero();
+        assertThat(checkpoint.at("/buckets/0/priority").intValue()).isEqualTo(1);
         assertThat(checkpoint.required("streams").findValuesAsText("name"))
                 .containsExactlyInAnyOrder("jobs", "shifts", "notices", "archive");
         for (String expectedTable : List.of("archive", "jobs", "notices")) {

@@ -62,7 +62,8 @@ public record CheckpointLine(
         writer.writeName("bucket").writeString(bucket.name());
         writer.writeName("checksum").writeInt(bucket.checksum());
         writer.writeName("count").writeInt(bucket.count());
-        writer.writeName("priority").writeInt(bucket.priority());
+        // Priority 0 would allow an SDK to apply the bucket over unconfirmed edits (P3).
+        writer.writeName("priority").writeInt(Math.max(1, bucket.priority()));
         writer.writeName("subscriptions").startArray();
         for (SubscriptionReason reason : bucket.reasons()) {
             writer.startObject();
