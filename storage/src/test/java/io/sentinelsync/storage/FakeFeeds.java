@@ -29,13 +29,17 @@ final class FakeFeeds implements Feeds {
     private final ModelStream model;
     private final AtomicLong purgedIndex;
     private volatile long flushedIndex;
+private volatile String omittedBucket = "";
 
     FakeFeeds(ModelStream model, AtomicLong purgedIndex) {
         this.model = model;
         this.purgedIndex = purgedIndex;
     }
 
-    long getFlushedIndex() {
+    /** Makes the subscriber's copy diverge. */
+void omitBucket(String bucket) { omittedBucket = bucket; }
+
+long getFlushedIndex() {
         return flushedIndex;
     }
 
@@ -76,7 +80,7 @@ final class FakeFeeds implements Feeds {
         List<Operation> operations = LongStream.range(afterIndex, lastIndex)
                 .mapToObj(index -> model.findEntryAfter(index).orElseThrow())
                 .flatMap(entry -> entry.operations().stream())
-                .filter(operation -> partitions.get(Buckets.getPartition(operation.bucket())))
+                .filter(operation -> !operation.bucket().equals(omittedBucket)).filter(operation -> partitions.get(Buckets.getPartition(operation.bucket())))
                 .toList();
         CompletableFuture<?> applied = lastIndex == afterIndex
                 ? CompletableFuture.completedFuture(true)

@@ -1,5 +1,7 @@
 package io.sentinelsync.storage;
 
+import java.util.ArrayList;
+import io.sentinelsync.storage.engine.RowPage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -133,7 +135,7 @@ class StorageClusterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"overwrite .sst", "delete .sst", "delete MANIFEST", "overwrite MANIFEST", "delete CURRENT"})
+    @ValueSource(strings = {"overwrite .sst", "overwrite .blob", "delete .sst", "delete .blob", "delete MANIFEST", "overwrite MANIFEST", "delete CURRENT"})
     void repairsDamagedFilesFromAPeer(String damage) throws IOException {
         startNodes("n1", "n2");
         cluster.stopNode("n2");
@@ -144,7 +146,7 @@ class StorageClusterTest {
                 byte[] content = Files.readAllBytes(path);
                 Files.delete(path);
                 if (damage.startsWith("overwrite")) {
-                    content[20] ^= 1;
+                    content[70] ^= 1;
                     Files.write(path, content);
                 }
             }
@@ -213,7 +215,34 @@ class StorageClusterTest {
         assertThat(syncClient(client, this::readPage).get(0).kind()).isEqualTo(Operation.Kind.CLEAR);
     }
 
-    private void startNodes(String... names) {
+    @Test
+void verifierFindsNoDifferenceUnderWritesAndNamesARowThatOneCopyLacks() throws InterruptedException {
+startNodes("n1", "n2", "n3");
+assertThat(verifyReplicas()).isEmpty();
+
+cluster.getFeeds("n2").omitBucket("damaged");
+cluster.model.putRow("damaged", 7, 10);
+cluster.model.commitEntry(true);
+assertThat(verifyReplicas()).hasSize(2).contains("table=jobs id=r7 in bucket=damaged is on node=n1 but not on node=n2");
+
+cluster.stopNode("n2");
+assertThat(verifyReplicas()).hasSize(Buckets.PARTITION_COUNT).containsOnly("unverified n2");
+}
+
+private List<String> verifyReplicas() throws InterruptedException {
+List<String> findings = new ArrayList<>();
+var verifier = new ReplicaVerifier(cluster.coordinator, cluster.feeds, StorageTestCluster.STREAM_ID, new ReplicaVerifier.Listener() {
+@Override public void onRows(List<RowPage.Row> rows) {}
+
+@Override public void onDifference(String description) { findings.add(description); }
+
+@Override public void onUnverifiedCopy(NodeId nodeId, int partition) { findings.add("unverified " + nodeId); }
+});
+for (int partition = 0; partition < Buckets.PARTITION_COUNT; partition++) { verifier.verifyPartition(partition); }
+return findings;
+}
+
+private void startNodes(String... names) {
         cluster.startNodes(names);
         waitForCopies();
         waitForPurge();

@@ -62,14 +62,13 @@ final class StorageTestCluster implements AutoCloseable {
 
     void startNodes(String... names) {
         for (String name : names) {
-            startNode(name, model);
+            startNode(name);
         }
     }
 
-    /** Starts a node that follows {@code followedLog}. */
-    void startNode(String name, ModelStream followedLog) {
-        var context = new Context(new NodeId(name));
-        var nodeFeeds = new FakeFeeds(followedLog, purgedIndex);
+    private void startNode(String name) {
+var context = new Context(new NodeId(name));
+        var nodeFeeds = new FakeFeeds(model, purgedIndex);
         nodes.put(
                 context.nodeId,
                 new Node(
@@ -90,7 +89,9 @@ final class StorageTestCluster implements AutoCloseable {
                 changes.put(key, update.apply(snapshot.get(key).orElseThrow())));
     }
 
-    Rpc getRpc(String name) {
+    FakeFeeds getFeeds(String name) { return nodes.get(new NodeId(name)).feeds(); }
+
+Rpc getRpc(String name) {
         return nodes.get(new NodeId(name)).context().rpc;
     }
 

@@ -23,12 +23,10 @@ final class BucketKeys {
         headKey = createKeyWriter(partition, name.length() + 1).writeBytes(name).toArray();
     }
 
-    static BucketKeys fromHeadKey(byte[] headKey) {
-        return new BucketKeys(
-                new BinaryReader(Bytes.wrap(headKey, Short.BYTES, headKey.length - Short.BYTES)).readString());
-    }
+    /** {@code key} is that of a head, a segment or a history chunk. */
+static BucketKeys fromKey(byte[] key) { return new BucketKeys(new BinaryReader(Bytes.wrap(key, Short.BYTES, key.length - Short.BYTES)).readString()); }
 
-    /** Returns the lowest key of {@code partition}, which is also the exclusive upper bound of the preceding one. */
+/** Returns the lowest key of {@code partition}, which is also the exclusive upper bound of the preceding one. */
     static byte[] getPartitionKey(int partition) {
         return createKeyWriter(partition, 0).toArray();
     }

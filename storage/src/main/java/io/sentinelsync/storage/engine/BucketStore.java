@@ -1,5 +1,8 @@
 package io.sentinelsync.storage.engine;
 
+import java.util.function.BiFunction;
+import java.util.Collection;
+import io.sentinelsync.cluster.rocks.RocksCursor;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Maps;
@@ -35,6 +38,7 @@ public final class BucketStore implements AutoCloseable {
 
     private final RocksStore database;
     private final EngineLimits limits;
+private final PackLog packLog;
 
     /** Orders appends against rewrites of bucket heads. Fair, so that compaction cannot starve the feed. */
     private final ReentrantLock writeLock = new ReentrantLock(true);
@@ -44,7 +48,7 @@ public final class BucketStore implements AutoCloseable {
 
     /** Opens or creates a store, and discards an import that a crash interrupted. */
     public static BucketStore open(RocksResources resources, Path directory, EngineLimits limits) {
-        RocksStore database = RocksStore.open(resources, directory, Families.PARTITIONED);
+        RocksStore database = RocksStore.open(resources, directory, Families.ALL);
         try {
             var store = new BucketStore(database, limits);
             store.abortImport();
@@ -55,9 +59,10 @@ public final class BucketStore implements AutoCloseable {
         }
     }
 
-    BucketStore(RocksStore database, EngineLimits limits) {
+    private BucketStore(RocksStore database, EngineLimits limits) {
         this.database = database;
         this.limits = limits;
+packLog = new PackLog(database, limits);
         head = HEAD.readValue(database).orElse(StreamHead.INITIAL);
         partitions = PARTITIONS.readValue(database).orElse(PartitionState.EMPTY);
     }
@@ -73,23 +78,13 @@ public final class BucketStore implements AutoCloseable {
 
     /** Applies the entry that follows {@link #getHead}, atomically with its position. */
     public void applyEntry(FeedEntry entry) {
-        Map<String, List<Operation>> operationsByBucket =
-                Maps.newHashMapWithExpectedSize(entry.operations().size());
-        for (Operation operation : entry.operations()) {
-            operationsByBucket
-                    .computeIfAbsent(operation.bucket(), bucket -> new ArrayList<>(2))
-                    .add(operation);
-        }
         writeLocked(batch -> {
-            checkEntryOrder(entry);
-            List<BucketKeys> sampledBuckets = new ArrayList<>();
-            operationsByBucket.forEach((bucket, operations) -> {
-                var keys = new BucketKeys(bucket);
-                if (appendOperations(batch, keys, operations) && partitions.isComplete(keys.getPartition())) {
-                    sampledBuckets.add(keys);
-                }
-            });
-            HEAD.writeValue(batch, entry.head());
+checkEntryOrder(entry);
+if (partitions.isInFirstSnapshot() && head.checkpointId() > 0) { commitPartitions(batch, partitions.withSnapshotEnd(head.lastOpId())); }
+var writer = new EntryWriter(batch, partitions, limits);
+entry.operations().forEach(writer::addOperation);
+Collection<BucketKeys> sampledBuckets = writer.finishEntry(packLog);
+HEAD.writeValue(batch, entry.head());
             batch.commit();
             head = entry.head();
             sampledBuckets.forEach(keys -> sealLongTail(batch, keys));
@@ -115,21 +110,15 @@ public final class BucketStore implements AutoCloseable {
                     partitions.getSubscribed().isEmpty() && head.equals(StreamHead.INITIAL),
                     "The store is in use at head=%s",
                     head);
-            commitPartitions(batch, partitions.withComplete(newPartitions));
+            commitPartitions(batch, partitions.withPartitions(newPartitions, new BitSet()));
         });
     }
 
     /** Deletes complete partitions. */
     public void dropPartitions(BitSet dropped) {
-        writeLocked(batch -> {
-            BitSet remaining = partitions.getComplete();
-            remaining.andNot(dropped);
-            deletePartitions(batch, dropped);
-            commitPartitions(batch, partitions.withComplete(remaining));
-        });
-    }
+        writeLocked(batch -> deletePartitions(batch, dropped)); }
 
-    /** Opens a snapshot of up to {@code maxPartitionCount} of the {@code requested} partitions that are complete. */
+/** Opens a snapshot of up to {@code maxPartitionCount} of the {@code requested} partitions that are complete. */
     public PartitionExport openExport(BitSet requested, int maxPartitionCount) {
         writeLock.lock();
         try {
@@ -138,7 +127,7 @@ public final class BucketStore implements AutoCloseable {
                     .filter(partitions::isComplete)
                     .limit(maxPartitionCount)
                     .forEach(exported::set);
-            return new PartitionExport(database.openSnapshot(), head, exported);
+            return new PartitionExport(database.openSnapshot(), partitions, head, exported);
         } finally {
             writeLock.unlock();
         }
@@ -165,14 +154,14 @@ public final class BucketStore implements AutoCloseable {
                 HEAD.writeValue(batch, exportHead);
                 head = exportHead;
             }
-            commitPartitions(batch, partitions.withImport(imported, exportHead.lastOpId()));
+            commitPartitions(batch, partitions.withPartitions(subscribed, imported).withFeedStart(imported, exportHead.lastOpId()));
         });
     }
 
     /** Writes a result of {@link PartitionExport#readChunk}. Each chunk must be imported exactly once. */
     public void importChunk(Bytes chunk) {
         writeLocked(batch -> {
-            PartitionExport.writeChunk(chunk, database, batch);
+            PartitionExport.importChunk(chunk, database, batch);
             batch.commit();
         });
     }
@@ -180,27 +169,14 @@ public final class BucketStore implements AutoCloseable {
     /** Makes the imported partitions complete. Requires every chunk, and the feed to have reached the export's head. */
     public void finishImport() {
         writeLocked(batch -> {
-            checkState(
-                    head.lastOpId() >= partitions.getImportOpId(),
-                    "head=%s is below importOpId=%s",
-                    head,
-                    partitions.getImportOpId());
-            commitPartitions(
-                    batch, partitions.withComplete(partitions.getSubscribed()).withImport(new BitSet(), 0));
-        });
-    }
+            checkState(partitions.getImporting().stream().allMatch(partition -> partitions.acceptsOperation(partition, head.lastOpId() + 1)), "head=%s is below the head of the export", head);
+commitPartitions(batch, partitions.withPartitions(partitions.getSubscribed(), new BitSet()));
+});}
 
-    /** Deletes the partitions of an unfinished import, if there is one. */
-    public void abortImport() {
-        writeLocked(batch -> {
-            if (!partitions.getImporting().isEmpty()) {
-                deletePartitions(batch, partitions.getImporting());
-                commitPartitions(batch, partitions.withImport(new BitSet(), 0));
-            }
-        });
-    }
+/** Deletes the partitions of an unfinished import, if there is one. */
+public void abortImport() { writeLocked(batch -> deletePartitions(batch, partitions.getImporting())); }
 
-    public <T> Optional<T> readState(StateRecord<T> stateRecord) {
+public <T> Optional<T> readState(StateRecord<T> stateRecord) {
         return stateRecord.readValue(database);
     }
 
@@ -221,11 +197,19 @@ public final class BucketStore implements AutoCloseable {
     /** Reads all files, and fails with DATABASE_CORRUPTED if one is damaged. */
     public void verifyChecksums() {
         database.verifyChecksums();
+for (RocksFamily family : Families.PACKS) {
+// A cursor verifies each blob that it passes. It is reopened regularly, so that the store can close.
+byte[] key = new byte[Long.BYTES];
+while (key != null) {
+try (RocksCursor cursor = database.openCursor(family, key, null)) {
+for (int count = 0; count < limits.pageEntryCount() && cursor.isValid(); count++) { cursor.next(); }
+key = cursor.isValid() ? cursor.getKey() : null;
+}}}
     }
 
-    /** Rewrites all files, which frees the space of dropped partitions. */
+    /** Rewrites all files but the packs, which frees the space of dropped partitions. */
     public void reclaimDiskSpace() {
-        Families.PARTITIONED.forEach(database::compactFamily);
+        Families.ALL.forEach(database::compactFamily);
     }
 
     public long getDiskBytes() {
@@ -261,16 +245,22 @@ public final class BucketStore implements AutoCloseable {
             if (partitions.getGeneration() != generation || !partitions.isComplete(keys.getPartition())) {
                 return false;
             }
-            var transaction = new BucketTransaction(database, batch, keys, limits);
+            var transaction = new BucketTransaction(database, batch, keys, partitions, limits);
             boolean result = body.test(transaction);
-            transaction.commit();
+            transaction.commit(packLog);
             return result;
         } finally {
             writeLock.unlock();
         }
     }
 
-    private void checkEntryOrder(FeedEntry entry) {
+    /** Runs {@code body} under the write lock, commits its writes and returns its result. */
+<T> T updatePackLog(BiFunction<PackLog, RocksBatch, T> body) {
+writeLock.lock();
+try (RocksBatch batch = database.createBatch()) { T result = body.apply(packLog, batch); batch.commit(); return result; } finally { writeLock.unlock(); }
+}
+
+private void checkEntryOrder(FeedEntry entry) {
         checkState(
                 entry.head().position().index() >= head.position().index(),
                 "entry head=%s precedes head=%s",
@@ -292,49 +282,25 @@ public final class BucketStore implements AutoCloseable {
                 entry.head().lastOpId());
     }
 
-    /**
-     * Returns whether an operation was sampled for a check of the tail length. Sampling bounds the tail without a read
-     * per operation or a counter per bucket.
-     */
-    private boolean appendOperations(RocksBatch batch, BucketKeys keys, List<Operation> operations) {
-        PartitionState state = partitions;
-        var tailRecords = new BinaryWriter(IndexEntry.ENCODED_BYTES * operations.size());
-        boolean sampled = false;
-        for (Operation operation : operations) {
-            if (state.acceptsOperation(keys.getPartition(), operation.opId())) {
-                IndexEntry entry = IndexEntry.fromOperation(operation);
-                BucketHead.writeTailRecord(entry, tailRecords);
-                byte[] payloadKey = keys.getPayloadKey(entry.opId());
-                if (!entry.isRemove()) {
-                    batch.put(Families.PAYLOADS, payloadKey, BucketView.encodePayload(operation));
-                }
-                sampled |= Bytes.wrap(payloadKey).computeHash() % (limits.tailEntryCount() / 2) == 0;
-            }
-        }
-        if (tailRecords.size() > 0) {
-            batch.merge(Families.HEADS, keys.getHeadKey(), tailRecords.toArray());
-        }
-        return sampled;
-    }
-
     private void sealLongTail(RocksBatch batch, BucketKeys keys) {
-        var transaction = new BucketTransaction(database, batch, keys, limits);
+        var transaction = new BucketTransaction(database, batch, keys, partitions, limits);
         if (transaction.getHead().tail.size() >= limits.tailEntryCount()) {
             transaction.sealTail(Long.MAX_VALUE);
-            transaction.commit();
+            transaction.commit(packLog);
         }
     }
 
-    private static void deletePartitions(RocksBatch batch, BitSet deleted) {
-        deleted.stream().forEach(partition -> {
-            for (RocksFamily family : Families.PARTITIONED) {
-                batch.deleteRange(
-                        family, BucketKeys.getPartitionKey(partition), BucketKeys.getPartitionKey(partition + 1));
-            }
-        });
-    }
+    private void deletePartitions(RocksBatch batch, BitSet deleted) {
+if (deleted.isEmpty()) { return; }
+deleted.stream().forEach(partition -> {
+for (RocksFamily family : Families.PARTITIONED) { batch.deleteRange(family, BucketKeys.getPartitionKey(partition), BucketKeys.getPartitionKey(partition + 1)); }
+});
+BitSet complete = PartitionSets.subtract(partitions.getComplete(), deleted);
+packLog.estimateDroppedPartitions(batch, 1 - complete.cardinality() / Math.max(1.0, partitions.getComplete().cardinality()));
+commitPartitions(batch, partitions.withPartitions(complete, PartitionSets.subtract(partitions.getImporting(), deleted)).withFeedStart(deleted, head.lastOpId()));
+}
 
-    /** Publishes {@code state} before the commit, so that no snapshot lists a partition whose keys are deleted. */
+/** Publishes {@code state} before the commit, so that no snapshot lists a partition whose keys are deleted. */
     private void commitPartitions(RocksBatch batch, PartitionState state) {
         partitions = state;
         PARTITIONS.writeValue(batch, state);

@@ -14,9 +14,12 @@ final class BucketTransaction {
     private final RocksBatch batch;
     private final BucketKeys keys;
     private final EngineLimits limits;
-    private final BucketHead head;
+    private final PartitionState partitions;
+private final BucketHead head;
+private final List<PackLog.DeletedPayload> deletedPayloads = new ArrayList<>();
 
-    BucketTransaction(RocksReader reader, RocksBatch batch, BucketKeys keys, EngineLimits limits) {
+    BucketTransaction(RocksReader reader, RocksBatch batch, BucketKeys keys, PartitionState partitions, EngineLimits limits) {
+this.partitions = partitions;
         this.reader = reader;
         this.batch = batch;
         this.keys = keys;
@@ -80,7 +83,8 @@ final class BucketTransaction {
         return false;
     }
 
-    void commit() {
+    void commit(PackLog packLog) {
+packLog.journalDeletions(batch, deletedPayloads);
         batch.put(Families.HEADS, keys.getHeadKey(), head.encode());
         batch.commit();
     }
@@ -131,7 +135,9 @@ final class BucketTransaction {
             if (!sweep.isObsolete(entry)) {
                 return false;
             }
-            if (!entry.isRemove()) {
+            if (!entry.isRemove() && partitions.isPacked(keys.getPartition(), entry.opId())) {
+deletedPayloads.add(new PackLog.DeletedPayload(entry.opId(), entry.payloadBytes()));
+} else if (!entry.isRemove()) {
                 batch.delete(Families.PAYLOADS, keys.getPayloadKey(entry.opId()));
             }
             head.stored = head.stored.minus(new EntryTotals(1, entry.payloadBytes()));

@@ -50,7 +50,7 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
             BucketPosition position =
                     cursor.isValid() ? HistoryChunk.decode(cursor.getValue()).findPosition(opId) : head.sealed;
             if (position.opId() > opId) {
-                throw createMissingRecordError("history chunk", opId);
+                throw new ServiceException(RocksError.DATABASE_CORRUPTED, "The history chunk of opId=%d is missing in partition=%d.".formatted(opId, keys.getPartition()));
             }
             return position;
         }
@@ -70,49 +70,6 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
         visitEntryList(head.tail, afterOpId, visitor);
     }
 
-    /** Returns the operation of each of {@code entries}, with its payload, in a mutable list. */
-    List<Operation> readOperations(List<IndexEntry> entries) {
-        List<byte[]> payloadKeys = entries.stream()
-                .filter(entry -> !entry.isRemove())
-                .map(entry -> keys.getPayloadKey(entry.opId()))
-                .toList();
-        Iterator<byte @Nullable []> payloads =
-                reader.getAll(Families.PAYLOADS, payloadKeys).iterator();
-        List<Operation> operations = new ArrayList<>(entries.size() + 1);
-        for (IndexEntry entry : entries) {
-            if (entry.isRemove()) {
-                operations.add(new Operation(
-                        keys.getBucket(),
-                        entry.opId(),
-                        Operation.Kind.REMOVE,
-                        entry.checksum(),
-                        entry.removedRowKey(),
-                        Bytes.EMPTY));
-                continue;
-            }
-            byte[] payload = payloads.next();
-            if (payload == null) {
-                throw createMissingRecordError("payload", entry.opId());
-            }
-            var fields = new BinaryReader(Bytes.wrap(payload));
-            operations.add(new Operation(
-                    keys.getBucket(),
-                    entry.opId(),
-                    Operation.Kind.PUT,
-                    entry.checksum(),
-                    fields.readBytes(),
-                    fields.readRemaining()));
-        }
-        return operations;
-    }
-
-    static byte[] encodePayload(Operation put) {
-        return new BinaryWriter(1 + put.rowKey().length() + put.data().length())
-                .writeBytes(put.rowKey())
-                .writeRaw(put.data())
-                .toArray();
-    }
-
     private boolean visitEntryList(List<IndexEntry> entries, long afterOpId, Predicate<IndexEntry> visitor) {
         for (IndexEntry entry : entries) {
             if (entry.opId() > throughOpId || (entry.opId() > afterOpId && !visitor.test(entry))) {
@@ -122,9 +79,4 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
         return true;
     }
 
-    private ServiceException createMissingRecordError(String recordType, long opId) {
-        return new ServiceException(
-                RocksError.DATABASE_CORRUPTED,
-                "The %s of opId=%d is missing in partition=%d.".formatted(recordType, opId, keys.getPartition()));
-    }
 }

@@ -53,7 +53,7 @@ public final class Compactor {
                 BucketHead head = BucketHead.decode(cursor.getValue());
                 if (CompactionPolicy.needsMaintenance(head, bounds, limits)) {
                     new BucketJob(
-                                    BucketKeys.fromHeadKey(cursor.getKey()),
+                                    BucketKeys.fromKey(cursor.getKey()),
                                     bounds,
                                     partitions.getGeneration(),
                                     isInterrupted)

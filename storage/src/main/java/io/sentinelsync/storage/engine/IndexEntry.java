@@ -28,7 +28,7 @@ record IndexEntry(long opId, int checksum, int bucketChecksum, RowHash rowHash, 
                         operation.checksum(),
                         0,
                         rowHash,
-                        1 + rowKey.length() + operation.data().length(),
+                        computePayloadBytes(rowKey, operation.data()),
                         Bytes.EMPTY);
             case REMOVE -> new IndexEntry(operation.opId(), operation.checksum(), 0, rowHash, 0, rowKey);
             case MOVE, CLEAR ->
@@ -37,7 +37,9 @@ record IndexEntry(long opId, int checksum, int bucketChecksum, RowHash rowHash, 
         };
     }
 
-    boolean isRemove() {
+    static int computePayloadBytes(Bytes rowKey, Bytes data) { return 1 + rowKey.length() + data.length(); }
+
+boolean isRemove() {
         return payloadBytes == 0;
     }
 

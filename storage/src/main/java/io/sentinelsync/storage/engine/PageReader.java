@@ -30,7 +30,7 @@ final class PageReader {
         end = view.findPosition(view.throughOpId());
     }
 
-    BucketPage readPage(BucketRange range, long maxBytes) {
+    BucketPage readPage(BucketRange range, long maxBytes, PayloadReader payloads) {
         long lastOpId = end.opId();
         if (range.afterOpId() >= lastOpId || maxBytes <= 0) {
             return new BucketPage(
@@ -47,7 +47,8 @@ final class PageReader {
         skipSupersededEntries(start.opId() == 0);
         truncateEntries(maxBytes);
 
-        List<Operation> operations = view.readOperations(entries);
+        List<Operation> operations = new ArrayList<>(entries.size() + 2);
+entries.forEach(entry -> operations.add(payloads.readOperation(view.keys(), entry)));
         int omittedChecksum = end.checksum()
                 - start.checksum()
                 - entries.stream().mapToInt(IndexEntry::checksum).sum();

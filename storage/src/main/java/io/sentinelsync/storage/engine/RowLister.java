@@ -17,13 +17,15 @@ final class RowLister {
     private static final int WINDOWS_PER_PAGE = 4;
 
     private final RocksReader reader;
-    private final int maxRowCount;
+    private final PayloadReader payloads;
+private final int maxRowCount;
     private final long throughOpId;
     private final List<RowPage.Row> rows = new ArrayList<>();
     private final Map<String, Integer> bucketChecksums = new LinkedHashMap<>();
     private long payloadBytes;
 
-    RowLister(RocksReader reader, EngineLimits limits, long throughOpId) {
+    RowLister(RocksReader reader, PayloadReader payloads, EngineLimits limits, long throughOpId) {
+this.payloads = payloads;
         this.reader = reader;
         this.throughOpId = throughOpId;
         maxRowCount = limits.pageEntryCount();
@@ -39,7 +41,7 @@ final class RowLister {
             for (; heads.isValid(); heads.next()) {
                 var view = new BucketView(
                         reader,
-                        BucketKeys.fromHeadKey(heads.getKey()),
+                        BucketKeys.fromKey(heads.getKey()),
                         BucketHead.decode(heads.getValue()),
                         throughOpId);
                 BucketPosition last = view.findPosition(throughOpId);
@@ -78,7 +80,8 @@ final class RowLister {
                 break;
             }
         }
-        for (Operation put : view.readOperations(selected)) {
+        for (IndexEntry entry : selected) {
+Operation put = payloads.readOperation(view.keys(), entry);
             rows.add(new RowPage.Row(
                     put.bucket(),
                     put.opId(),

@@ -14,11 +14,13 @@ public final class StoreSnapshot implements AutoCloseable {
     private final RocksSnapshot snapshot;
     private final PartitionState partitions;
     private final EngineLimits limits;
+private final PayloadReader payloads;
 
     StoreSnapshot(RocksSnapshot snapshot, PartitionState partitions, EngineLimits limits) {
         this.snapshot = snapshot;
         this.partitions = partitions;
         this.limits = limits;
+payloads = new PayloadReader(snapshot, partitions);
     }
 
     /** Costs one point read per bucket, and one seek more if {@code throughOpId} is below the bucket's tail. */
@@ -36,7 +38,7 @@ public final class StoreSnapshot implements AutoCloseable {
         for (BucketRange range : ranges) {
             long remainingBytes = Math.max(1, maxBytes) - usedBytes;
             Optional<BucketPage> page = openView(range.bucket(), throughOpId)
-                    .map(view -> new PageReader(view, limits, bounds).readPage(range, remainingBytes));
+                    .map(view -> new PageReader(view, limits, bounds).readPage(range, remainingBytes, payloads));
             if (page.isPresent()) {
                 usedBytes += page.get().operations().stream()
                         .mapToLong(Operation::estimateSize)
@@ -50,13 +52,14 @@ public final class StoreSnapshot implements AutoCloseable {
     /** Lists the rows after {@code cursor} that exist at {@code throughOpId}. All intact replicas give the same page. */
     public Optional<RowPage> listRows(RowCursor cursor, long throughOpId) {
         return partitions.isComplete(cursor.partition())
-                ? Optional.of(new RowLister(snapshot, limits, throughOpId).listRows(cursor))
+                ? Optional.of(new RowLister(snapshot, payloads, limits, throughOpId).listRows(cursor))
                 : Optional.empty();
     }
 
     @Override
     public void close() {
-        snapshot.close();
+        payloads.close();
+snapshot.close();
     }
 
     private Optional<BucketView> openView(String bucket, long throughOpId) {

@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.replica;
 
+import io.sentinelsync.storage.engine.PartitionSets;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.sentinelsync.cluster.feed.FeedError;

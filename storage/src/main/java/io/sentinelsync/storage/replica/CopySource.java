@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.replica;
 
+import io.sentinelsync.storage.engine.PartitionSets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;

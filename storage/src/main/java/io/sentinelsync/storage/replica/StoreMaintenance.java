@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.replica;
 
+import io.sentinelsync.storage.engine.PackCollector;
 import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.storage.StorageSettings;
 import io.sentinelsync.storage.engine.BucketStore;
@@ -20,7 +21,8 @@ final class StoreMaintenance {
     /** Lets the log be purged during a snapshot, which writes more in one flush interval than the log should hold. */
     private static final long FLUSH_BYTES = 128 << 20;
 
-    private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(3);
+private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
 
     private final ReplicaEnvironment environment;
     private final BucketStore store;
@@ -29,7 +31,8 @@ final class StoreMaintenance {
     private final CheckpointTimeline resumeTimeline;
     private final BackgroundTask flushTask;
     private final BackgroundTask compactionTask;
-    private final BackgroundTask scrubTask;
+    private final BackgroundTask collectionTask;
+private final BackgroundTask scrubTask;
     private final BackgroundTask reclaimTask;
     private final Duration scrubInterval;
     private long unflushedBytes;
@@ -48,7 +51,8 @@ final class StoreMaintenance {
                 settings.resumeWindow(), store.readState(RESUME_TIMELINE).orElse(List.of()));
         flushTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         compactionTask = new BackgroundTask(environment.compactionExecutor, onFailure);
-        scrubTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
+        collectionTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
+scrubTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         reclaimTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         // Jitter keeps the replicas that started together from reading their disks at the same time.
         scrubInterval = settings.scrubInterval()
@@ -90,7 +94,8 @@ final class StoreMaintenance {
             uncompactedOperationCount = 0;
             compactionTask.start(() -> compactor.compactBuckets(bounds, bucketCount));
         }
-        if (scrubTask.isDue(scrubInterval)) {
+        if (collectionTask.isDue(COLLECTION_INTERVAL)) { collectionTask.start(new PackCollector(store)::collectGarbage); }
+if (scrubTask.isDue(scrubInterval)) {
             scrubTask.start(store::verifyChecksums);
         }
         // Rewriting all files pays off once a fifth of their content is dropped.

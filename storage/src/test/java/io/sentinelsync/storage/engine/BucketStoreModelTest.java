@@ -1,5 +1,9 @@
 package io.sentinelsync.storage.engine;
 
+import io.sentinelsync.core.BinaryReader;
+import java.util.concurrent.CancellationException;
+import io.sentinelsync.cluster.rocks.RocksCursor;
+import io.sentinelsync.cluster.rocks.RocksFamily;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.cluster.rocks.RocksResources;
@@ -37,7 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * take each page from either replica and reconnect at any point.
  */
 class BucketStoreModelTest {
-    private static final EngineLimits LIMITS = new EngineLimits(6, 3, 8, 5);
+    private static final EngineLimits LIMITS = new EngineLimits(6, 3, 8, 5, 100, 2000);
     private static final int BUCKET_COUNT = 5;
     private static final int STEP_COUNT = 2500;
 
@@ -87,7 +91,7 @@ class BucketStoreModelTest {
                 copyPartition(replicas.get(1), replica);
             } else if (choice < 305) {
                 compareRowListings();
-            } else if (choice < 400) {
+            } else if (choice < 310) { replica.collectPacks(); } else if (choice < 400) {
                 checkSummary(replica);
             } else {
                 advanceClient(replica);
@@ -214,11 +218,24 @@ class BucketStoreModelTest {
             assertThat(head.unswept).isEqualTo(EntryTotals.ZERO);
             totalRowCount += rowCount;
         }
-        assertThat(BucketStoreTest.countKeys(database, Families.PAYLOADS)).isEqualTo(totalRowCount);
+        var collector = new PackCollector(replica.store);
+collector.regroupJournal();
+if (!collector.listExtents().isEmpty()) { collector.collectExtents(collector.listExtents(), () -> {}); }
+assertThat(BucketStoreTest.countKeys(database, Families.PAYLOADS) + countPackedPayloads(database)).isEqualTo(totalRowCount);
         assertThat(BucketStoreTest.countKeys(database, Families.HISTORY)).isZero();
     }
 
-    private long chooseRecentCheckpoint(int maxAge) {
+    private static int countPackedPayloads(RocksStore database) {
+int count = 0;
+for (RocksFamily family : Families.PACKS) {
+try (RocksCursor cursor = database.openCursor(family, new byte[1], null)) {
+for (; cursor.isValid(); cursor.next()) {
+for (var pack = new BinaryReader(Bytes.wrap(cursor.getValue())); pack.hasRemaining(); count++) { PackedPayload.readFrom(pack); }
+}}}
+return count;
+}
+
+private long chooseRecentCheckpoint(int maxAge) {
         return checkpoints.get(Math.max(0, checkpoints.size() - 1 - random.nextInt(maxAge)));
     }
 
@@ -258,7 +275,21 @@ class BucketStoreModelTest {
             catchUp();
         }
 
-        void compactSomeBuckets() {
+        /** Reads and writes between the transactions of a collection, and sometimes abandons it there. */
+void collectPacks() {
+var collector = new PackCollector(store);
+collector.regroupJournal();
+List<Extent> extents = collector.listExtents();
+if (extents.isEmpty() || random.nextBoolean()) { collector.collectGarbage(); return; }
+try {
+collector.collectExtents(extents.subList(0, 1 + random.nextInt(extents.size())), () -> {
+writeEntry(); compactSomeBuckets(); compareRowListings();
+if (random.nextInt(4) == 0) { throw new CancellationException(); }
+});
+} catch (CancellationException e) { store.flush(); restart(); }
+}
+
+void compactSomeBuckets() {
             long floorOpId = random.nextInt(20) == 0 ? chooseRecentCheckpoint(30) : 0;
             bounds = new CompactionBounds(
                     Math.max(bounds.horizonOpId(), chooseRecentCheckpoint(25)),

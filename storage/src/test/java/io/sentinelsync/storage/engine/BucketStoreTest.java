@@ -78,7 +78,8 @@ class BucketStoreTest {
         assertThat(syncClient(new ModelClient(BUCKET)))
                 .containsExactlyInAnyOrder(Operation.Kind.PUT, Operation.Kind.MOVE, Operation.Kind.PUT);
         store.flush();
-        store.reclaimDiskSpace();
+        new PackCollector(store).collectGarbage();
+store.reclaimDiskSpace();
         assertThat(store.getDiskBytes() - store.getResumeDataBytes()).isLessThan(20_000);
         assertThat(store.getResumeDataBytes()).isLessThan(6 * 100_000);
     }

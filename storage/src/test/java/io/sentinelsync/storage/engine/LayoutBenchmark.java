@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.engine;
 
+import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -37,7 +38,7 @@ import org.rocksdb.CompressionType;
 
 /**
  * Measures CPU, written bytes and disk of one stream's store under a snapshot and then skewed churn, with flushes and
- * compaction at the proportions of peak load. Linux only. Arguments: directory, payload layout, rows, operations.
+ * compaction at the proportions of peak load. Linux only. Arguments: directory,  rows, operations.
  */
 public final class LayoutBenchmark {
     private static final int ROWS_PER_BUCKET = 40;
@@ -55,6 +56,7 @@ public final class LayoutBenchmark {
 
     private long lastOpId = 1L << 40;
     private long logIndex;
+private boolean snapshotComplete;
     private CompactionBounds bounds = CompactionBounds.NONE;
 
     private LayoutBenchmark(BucketStore store, int rowCount) {
@@ -65,13 +67,11 @@ public final class LayoutBenchmark {
 
     public static void main(String[] arguments) throws IOException {
         Path directory = Files.createDirectory(Path.of(arguments[0]));
-        List<RocksFamily> families = new ArrayList<>(Families.PARTITIONED);
-        families.add(createPayloadFamily(arguments[1]));
         try (var resources = new RocksResources(512 << 20);
-                var store = new BucketStore(RocksStore.open(resources, directory, families), EngineLimits.DEFAULT)) {
+                var store = BucketStore.open(resources, directory, EngineLimits.DEFAULT)) {
             store.initializePartitions(BucketStoreTest.getAllPartitions());
-            var benchmark = new LayoutBenchmark(store, Integer.parseInt(arguments[2]));
-            int operationCount = Integer.parseInt(arguments[3]);
+            var benchmark = new LayoutBenchmark(store, Integer.parseInt(arguments[1]));
+            int operationCount = Integer.parseInt(arguments[2]);
             measurePhase("snapshot", benchmark.rowBytes.length, benchmark::loadRows);
             measurePhase("warm-up", operationCount / 3, () -> benchmark.runChurn(operationCount / 3));
             measurePhase("churn", operationCount, () -> benchmark.runChurn(operationCount));
@@ -79,37 +79,6 @@ public final class LayoutBenchmark {
         } finally {
             RocksStore.deleteDirectory(directory);
         }
-    }
-
-    /** {@code layout} is "default", or words that name a compaction style and a compression, such as "blob-lz4". */
-    private static RocksFamily createPayloadFamily(String layout) {
-        if (layout.equals("default")) {
-            return Families.PAYLOADS;
-        }
-        CompressionType compression = layout.contains("lz4")
-                ? CompressionType.LZ4_COMPRESSION
-                : layout.contains("zstd") ? CompressionType.ZSTD_COMPRESSION : CompressionType.NO_COMPRESSION;
-        return new RocksFamily(Families.PAYLOADS.name(), Families.PAYLOADS.blockBytes(), options -> {
-            options.setCompressionType(
-                    layout.contains("bottom") || layout.contains("blob")
-                            ? CompressionType.NO_COMPRESSION
-                            : compression);
-            options.setBottommostCompressionType(compression);
-            if (layout.contains("universal")) {
-                options.setCompactionStyle(CompactionStyle.UNIVERSAL)
-                        .setLevel0FileNumCompactionTrigger(10)
-                        .setCompactionOptionsUniversal(
-                                new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(70));
-            } else if (layout.contains("blob")) {
-                options.setEnableBlobFiles(true)
-                        .setBlobCompressionType(compression)
-                        .setEnableBlobGarbageCollection(true)
-                        .setBlobGarbageCollectionAgeCutoff(0.1)
-                        .setBlobFileSize(32 << 20)
-                        .setMaxBytesForLevelBase(8 << 20)
-                        .setTargetFileSizeBase(8 << 20);
-            }
-        });
     }
 
     private static void measurePhase(String name, int operationCount, Runnable phase) throws IOException {
@@ -144,7 +113,8 @@ public final class LayoutBenchmark {
                     .toList());
         }
         store.flush();
-    }
+// A store packs nothing before the first checkpoint, so -Dunpacked=true measures one entry per payload.
+snapshotComplete = !Boolean.getBoolean("unpacked"); }
 
     private void runChurn(int operationCount) {
         var compactor = new Compactor(store);
@@ -165,7 +135,8 @@ public final class LayoutBenchmark {
                 compactor.compactBuckets(bounds, Compactor.computeBucketBudget(5 * OPERATIONS_PER_BATCH));
                 compactionNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             }
-            if (batch % (15 * BATCHES_PER_SECOND) == 0) {
+            if (batch % (3 * BATCHES_PER_SECOND) == 0) { new PackCollector(store).collectGarbage(); }
+if (batch % (15 * BATCHES_PER_SECOND) == 0) {
                 store.flush();
                 diskRatios.accept((double) (store.getDiskBytes() - store.getResumeDataBytes()) / getLiveBytes());
             }
@@ -176,6 +147,7 @@ public final class LayoutBenchmark {
                 diskRatios.getMax(),
                 (double) (store.getResumeDataBytes() - startResumeBytes) / operationCount,
                 compactionNanos / 1e3 / operationCount);
+System.out.println(Families.ALL.stream().map(family -> "  %s %d MB".formatted(family.name(), store.getDatabase().getDiskBytes(family) / 1_000_000)).collect(Collectors.joining()));
     }
 
     /** Downloads each bucket in random order and checks the total size of the resulting rows. */
@@ -227,7 +199,7 @@ public final class LayoutBenchmark {
         long checkpointId = ((lastOpId >> 16) + 12) << 16;
         logIndex++;
         store.applyEntry(new FeedEntry(
-                new StreamHead(new LogPosition(logIndex, 0), lastOpId, checkpointId, logIndex, StreamState.STREAMING),
+                new StreamHead(new LogPosition(logIndex, 0), lastOpId, snapshotComplete ? checkpointId : 0, logIndex, StreamState.STREAMING),
                 operations,
                 List.of()));
         lastOpId = checkpointId;

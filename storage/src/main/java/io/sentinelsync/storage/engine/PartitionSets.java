@@ -1,24 +1,24 @@
-package io.sentinelsync.storage.replica;
+package io.sentinelsync.storage.engine;
 
 import java.util.BitSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Converts between the partition sets of the engine and those of JSON messages. */
-final class PartitionSets {
+/** Operations on sets of partitions, which are bit sets in the engine and sets of integers in JSON messages. */
+public final class PartitionSets {
     private PartitionSets() {}
 
-    static Set<Integer> toSet(BitSet partitions) {
+    public static Set<Integer> toSet(BitSet partitions) {
         return partitions.stream().boxed().collect(Collectors.toUnmodifiableSet());
     }
 
-    static BitSet toBitSet(Set<Integer> partitions) {
+    public static BitSet toBitSet(Set<Integer> partitions) {
         var bits = new BitSet();
         partitions.forEach(bits::set);
         return bits;
     }
 
-    static BitSet subtract(BitSet minuend, BitSet subtrahend) {
+    public static BitSet subtract(BitSet minuend, BitSet subtrahend) {
         var difference = (BitSet) minuend.clone();
         difference.andNot(subtrahend);
         return difference;
