@@ -33,6 +33,7 @@ import picocli.CommandLine.Command;
             ClientCommand.class,
             MetadataCommand.class,
             DoctorCommand.class,
+            VerifyCommand.class,
             CertificatesCommand.class,
             TokenCommand.class,
             BenchCommand.class,

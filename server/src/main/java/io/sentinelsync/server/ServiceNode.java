@@ -22,6 +22,7 @@ import io.sentinelsync.server.migration.RuleSets;
 import io.sentinelsync.server.status.NodeMetrics;
 import io.sentinelsync.server.status.NodeReporter;
 import io.sentinelsync.server.status.StatusCollector;
+import io.sentinelsync.server.verify.VerificationService;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.mongo.MongoSource;
 import io.sentinelsync.storage.PartitionController;
@@ -112,6 +113,15 @@ public final class ServiceNode implements AutoCloseable {
                         config.source().database()),
                 status);
         routes.addStreamRoutes(cluster, storage);
+        routes.addVerificationRoutes(
+                cluster,
+                addService(new VerificationService(
+                        cluster,
+                        feeds,
+                        source,
+                        config.source().database(),
+                        rocks,
+                        config.cluster().dataDirectory().resolve("verify"))));
         routes.addClusterRoutes(cluster, source);
         routes.addProbeRoutes(reporter);
         router.markComplete();

@@ -1,32 +1,34 @@
 package io.sentinelsync.storage;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.feed.Feeds;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.RowKey;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.storage.engine.RowCursor;
+import io.sentinelsync.storage.engine.RowPage;
+import io.sentinelsync.storage.placement.PartitionMap;
+import io.sentinelsync.storage.protocol.NodeCalls;
+import io.sentinelsync.storage.protocol.ReadRequest;
+import io.sentinelsync.storage.protocol.StorageMethods;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import io.sentinelsync.cluster.feed.Feeds;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import io.sentinelsync.storage.protocol.NodeCalls;
-import io.sentinelsync.core.NodeId;
-import io.sentinelsync.storage.placement.PartitionMap;
-import io.sentinelsync.storage.protocol.ReadRequest;
-import io.sentinelsync.storage.engine.RowCursor;
-import io.sentinelsync.core.RowKey;
-import io.sentinelsync.storage.engine.RowPage;
-import io.sentinelsync.core.ServiceException;
+import java.util.Objects;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import io.sentinelsync.storage.protocol.StorageMethods;
-import io.sentinelsync.core.StreamId;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+
 /**
  * Compares the copies of a stream with each other, page by page. All copies answer for one checkpoint, so concurrent
  * writes and compaction cause no differences. Blocking and interruptible; use an instance once.
@@ -66,8 +68,12 @@ public final class ReplicaVerifier {
         RowCursor cursor = RowCursor.atStart(partition);
         while (cursor != null) {
             Map<NodeId, RowPage> pages = readPages(cursor);
-            getAssignment(partition).owners().stream().filter(owner -> !pages.containsKey(owner)).forEach(unverified::add);
-            Map.Entry<NodeId, RowPage> reference = Collections.max(pages.entrySet(), Comparator.comparingInt(entry -> Collections.frequency(pages.values(), entry.getValue())));
+            getAssignment(partition).owners().stream()
+                    .filter(owner -> !pages.containsKey(owner))
+                    .forEach(unverified::add);
+            Map.Entry<NodeId, RowPage> reference = Collections.max(
+                    pages.entrySet(),
+                    Comparator.comparingInt(entry -> Collections.frequency(pages.values(), entry.getValue())));
             pages.forEach((nodeId, page) -> {
                 if (!page.equals(reference.getValue())) {
                     reportDifferences(nodeId, page, reference.getKey(), reference.getValue());
@@ -75,7 +81,12 @@ public final class ReplicaVerifier {
             });
             listener.onRows(reference.getValue().rows());
             // Continuing from the earliest end leaves no row of any copy uncompared.
-cursor = pages.values().stream().map(RowPage::next).filter(Objects::nonNull).reduce((first, second) -> first.hasPassed(requireNonNull(second.bucket()), second.afterOpId()) ? second : first).orElse(null);
+            cursor = pages.values().stream()
+                    .map(RowPage::next)
+                    .filter(Objects::nonNull)
+                    .reduce((first, second) ->
+                            first.hasPassed(requireNonNull(second.bucket()), second.afterOpId()) ? second : first)
+                    .orElse(null);
         }
         unverified.forEach(nodeId -> listener.onUnverifiedCopy(nodeId, partition));
     }
@@ -87,10 +98,22 @@ cursor = pages.values().stream().map(RowPage::next).filter(Objects::nonNull).red
             Thread.sleep(200L * attempt);
             pages.clear();
             failure = "";
-            var request = new ReadRequest<>(ReadPoint.atCheckpoint(streamId, feeds.readLatestHead(streamId).join()), List.of(cursor), 0);
+            var request = new ReadRequest<>(
+                    ReadPoint.atCheckpoint(
+                            streamId, feeds.readLatestHead(streamId).join()),
+                    List.of(cursor),
+                    0);
             var calls = Maps.toMap(
-                    getAssignment(cursor.partition()).listNodes().stream().filter(context.getLiveness()::isAlive).toList(),
-                    nodeId -> NodeCalls.callNode(context.getRpc(), context.getMetadata().getSnapshot(), nodeId, StorageMethods.LIST_ROWS, request, CALL_TIMEOUT));
+                    getAssignment(cursor.partition()).listNodes().stream()
+                            .filter(context.getLiveness()::isAlive)
+                            .toList(),
+                    nodeId -> NodeCalls.callNode(
+                            context.getRpc(),
+                            context.getMetadata().getSnapshot(),
+                            nodeId,
+                            StorageMethods.LIST_ROWS,
+                            request,
+                            CALL_TIMEOUT));
             for (var call : calls.entrySet()) {
                 try {
                     call.getValue().get().get(0).ifPresent(page -> pages.put(call.getKey(), page));
@@ -100,7 +123,10 @@ cursor = pages.values().stream().map(RowPage::next).filter(Objects::nonNull).red
             }
         }
         if (pages.isEmpty()) {
-            throw new ServiceException(StorageError.STORAGE_UNAVAILABLE, "No copy of partition=%d of streamId=%s answered. %s".formatted(cursor.partition(), streamId, failure));
+            throw new ServiceException(
+                    StorageError.STORAGE_UNAVAILABLE,
+                    "No copy of partition=%d of streamId=%s answered. %s"
+                            .formatted(cursor.partition(), streamId, failure));
         }
         return pages;
     }
@@ -108,25 +134,34 @@ cursor = pages.values().stream().map(RowPage::next).filter(Objects::nonNull).red
     /** Pages that differ can end at different rows; only the range that both cover is compared. */
     private void reportDifferences(NodeId nodeId, RowPage page, NodeId referenceNodeId, RowPage reference) {
         var rows = Maps.difference(indexRows(page), indexRows(reference));
-        rows.entriesDiffering().values().forEach(pair -> reportRow(pair.leftValue(), "differs between node=%s and node=%s".formatted(nodeId, referenceNodeId)));
+        rows.entriesDiffering()
+                .values()
+                .forEach(pair -> reportRow(
+                        requireNonNull(pair.leftValue()), "differs between node=%s and node=%s".formatted(nodeId, referenceNodeId)));
         reportMissingRows(rows.entriesOnlyOnRight().values(), referenceNodeId, page, nodeId);
         reportMissingRows(rows.entriesOnlyOnLeft().values(), nodeId, reference, referenceNodeId);
-        for (String bucket : Sets.union(page.bucketChecksums().keySet(), reference.bucketChecksums().keySet())) {
+        for (String bucket : Sets.union(
+                page.bucketChecksums().keySet(), reference.bucketChecksums().keySet())) {
             int checksum = page.bucketChecksums().getOrDefault(bucket, 0);
             int referenceChecksum = reference.bucketChecksums().getOrDefault(bucket, 0);
             if (checksum != referenceChecksum && coversRow(page, bucket, 0) && coversRow(reference, bucket, 0)) {
-                listener.onDifference("bucket=%s has checksum=%d on node=%s and checksum=%d on node=%s".formatted(bucket, checksum, nodeId, referenceChecksum, referenceNodeId));
+                listener.onDifference("bucket=%s has checksum=%d on node=%s and checksum=%d on node=%s"
+                        .formatted(bucket, checksum, nodeId, referenceChecksum, referenceNodeId));
             }
         }
     }
 
-    private void reportMissingRows(Collection<RowPage.Row> rows, NodeId presentNodeId, RowPage otherPage, NodeId otherNodeId) {
-        rows.stream().filter(row -> coversRow(otherPage, row.bucket(), row.opId()))
-                .forEach(row -> reportRow(row, "is on node=%s but not on node=%s".formatted(presentNodeId, otherNodeId)));
+    private void reportMissingRows(
+            Collection<RowPage.Row> rows, NodeId presentNodeId, RowPage otherPage, NodeId otherNodeId) {
+        rows.stream()
+                .filter(row -> coversRow(otherPage, row.bucket(), row.opId()))
+                .forEach(row ->
+                        reportRow(row, "is on node=%s but not on node=%s".formatted(presentNodeId, otherNodeId)));
     }
 
     private void reportRow(RowPage.Row row, String problem) {
-        listener.onDifference("table=%s id=%s in bucket=%s %s".formatted(row.key().table(), row.key().id(), row.bucket(), problem));
+        listener.onDifference("table=%s id=%s in bucket=%s %s"
+                .formatted(row.key().table(), row.key().id(), row.bucket(), problem));
     }
 
     private static boolean coversRow(RowPage page, String bucket, long opId) {
@@ -141,6 +176,8 @@ cursor = pages.values().stream().map(RowPage::next).filter(Objects::nonNull).red
     }
 
     private PartitionMap.Assignment getAssignment(int partition) {
-        return PartitionMap.readFrom(context.getMetadata().getSnapshot()).assignments().get(partition);
+        return PartitionMap.readFrom(context.getMetadata().getSnapshot())
+                .assignments()
+                .get(partition);
     }
 }

@@ -29,7 +29,7 @@ final class FakeFeeds implements Feeds {
     private final ModelStream model;
     private final AtomicLong purgedIndex;
     private volatile long flushedIndex;
-private volatile String omittedBucket = "";
+    private volatile String omittedBucket = "";
 
     FakeFeeds(ModelStream model, AtomicLong purgedIndex) {
         this.model = model;
@@ -37,9 +37,11 @@ private volatile String omittedBucket = "";
     }
 
     /** Makes the subscriber's copy diverge. */
-void omitBucket(String bucket) { omittedBucket = bucket; }
+    void omitBucket(String bucket) {
+        omittedBucket = bucket;
+    }
 
-long getFlushedIndex() {
+    long getFlushedIndex() {
         return flushedIndex;
     }
 
@@ -80,7 +82,8 @@ long getFlushedIndex() {
         List<Operation> operations = LongStream.range(afterIndex, lastIndex)
                 .mapToObj(index -> model.findEntryAfter(index).orElseThrow())
                 .flatMap(entry -> entry.operations().stream())
-                .filter(operation -> !operation.bucket().equals(omittedBucket)).filter(operation -> partitions.get(Buckets.getPartition(operation.bucket())))
+                .filter(operation -> !operation.bucket().equals(omittedBucket))
+                .filter(operation -> partitions.get(Buckets.getPartition(operation.bucket())))
                 .toList();
         CompletableFuture<?> applied = lastIndex == afterIndex
                 ? CompletableFuture.completedFuture(true)

@@ -1,7 +1,5 @@
 package io.sentinelsync.storage;
 
-import java.util.ArrayList;
-import io.sentinelsync.storage.engine.RowPage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -18,6 +16,7 @@ import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.Operation;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.storage.engine.RowPage;
 import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.protocol.NodeCalls;
 import io.sentinelsync.storage.protocol.ReadRequest;
@@ -26,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -135,7 +135,16 @@ class StorageClusterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"overwrite .sst", "overwrite .blob", "delete .sst", "delete .blob", "delete MANIFEST", "overwrite MANIFEST", "delete CURRENT"})
+    @ValueSource(
+            strings = {
+                "overwrite .sst",
+                "overwrite .blob",
+                "delete .sst",
+                "delete .blob",
+                "delete MANIFEST",
+                "overwrite MANIFEST",
+                "delete CURRENT"
+            })
     void repairsDamagedFilesFromAPeer(String damage) throws IOException {
         startNodes("n1", "n2");
         cluster.stopNode("n2");
@@ -216,33 +225,45 @@ class StorageClusterTest {
     }
 
     @Test
-void verifierFindsNoDifferenceUnderWritesAndNamesARowThatOneCopyLacks() throws InterruptedException {
-startNodes("n1", "n2", "n3");
-assertThat(verifyReplicas()).isEmpty();
+    void verifierFindsNoDifferenceUnderWritesAndNamesARowThatOneCopyLacks() throws InterruptedException {
+        startNodes("n1", "n2", "n3");
+        assertThat(verifyReplicas()).isEmpty();
 
-cluster.getFeeds("n2").omitBucket("damaged");
-cluster.model.putRow("damaged", 7, 10);
-cluster.model.commitEntry(true);
-assertThat(verifyReplicas()).hasSize(2).contains("table=jobs id=r7 in bucket=damaged is on node=n1 but not on node=n2");
+        cluster.getFeeds("n2").omitBucket("damaged");
+        cluster.model.putRow("damaged", 7, 10);
+        cluster.model.commitEntry(true);
+        assertThat(verifyReplicas())
+                .hasSize(2)
+                .contains("table=jobs id=r7 in bucket=damaged is on node=n1 but not on node=n2");
 
-cluster.stopNode("n2");
-assertThat(verifyReplicas()).hasSize(Buckets.PARTITION_COUNT).containsOnly("unverified n2");
-}
+        cluster.stopNode("n2");
+        assertThat(verifyReplicas()).hasSize(Buckets.PARTITION_COUNT).containsOnly("unverified n2");
+    }
 
-private List<String> verifyReplicas() throws InterruptedException {
-List<String> findings = new ArrayList<>();
-var verifier = new ReplicaVerifier(cluster.coordinator, cluster.feeds, StorageTestCluster.STREAM_ID, new ReplicaVerifier.Listener() {
-@Override public void onRows(List<RowPage.Row> rows) {}
+    private List<String> verifyReplicas() throws InterruptedException {
+        List<String> findings = new ArrayList<>();
+        var verifier = new ReplicaVerifier(
+                cluster.coordinator, cluster.feeds, StorageTestCluster.STREAM_ID, new ReplicaVerifier.Listener() {
+                    @Override
+                    public void onRows(List<RowPage.Row> rows) {}
 
-@Override public void onDifference(String description) { findings.add(description); }
+                    @Override
+                    public void onDifference(String description) {
+                        findings.add(description);
+                    }
 
-@Override public void onUnverifiedCopy(NodeId nodeId, int partition) { findings.add("unverified " + nodeId); }
-});
-for (int partition = 0; partition < Buckets.PARTITION_COUNT; partition++) { verifier.verifyPartition(partition); }
-return findings;
-}
+                    @Override
+                    public void onUnverifiedCopy(NodeId nodeId, int partition) {
+                        findings.add("unverified " + nodeId);
+                    }
+                });
+        for (int partition = 0; partition < Buckets.PARTITION_COUNT; partition++) {
+            verifier.verifyPartition(partition);
+        }
+        return findings;
+    }
 
-private void startNodes(String... names) {
+    private void startNodes(String... names) {
         cluster.startNodes(names);
         waitForCopies();
         waitForPurge();

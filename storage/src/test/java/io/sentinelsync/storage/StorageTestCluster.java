@@ -67,7 +67,7 @@ final class StorageTestCluster implements AutoCloseable {
     }
 
     private void startNode(String name) {
-var context = new Context(new NodeId(name));
+        var context = new Context(new NodeId(name));
         var nodeFeeds = new FakeFeeds(model, purgedIndex);
         nodes.put(
                 context.nodeId,
@@ -89,9 +89,11 @@ var context = new Context(new NodeId(name));
                 changes.put(key, update.apply(snapshot.get(key).orElseThrow())));
     }
 
-    FakeFeeds getFeeds(String name) { return nodes.get(new NodeId(name)).feeds(); }
+    FakeFeeds getFeeds(String name) {
+        return nodes.get(new NodeId(name)).feeds();
+    }
 
-Rpc getRpc(String name) {
+    Rpc getRpc(String name) {
         return nodes.get(new NodeId(name)).context().rpc;
     }
 

@@ -44,6 +44,17 @@ public final class AdminClient {
         this.client = (tls == null ? builder : builder.sslContext(tls)).build();
     }
 
+    private AdminClient(URI url, String token, HttpClient client) {
+        this.urls = List.of(url);
+        this.token = token;
+        this.client = client;
+    }
+
+    /** Returns a client of one live node, for a sequence of requests about state that only that node has. */
+    public AdminClient selectLiveNode() {
+        return new AdminClient(findLiveUrl(), token, client);
+    }
+
     /** Returns whether any node has finished starting. */
     public boolean isReachable() {
         try {

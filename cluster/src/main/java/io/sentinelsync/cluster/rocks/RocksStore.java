@@ -146,11 +146,13 @@ public final class RocksStore implements RocksReader, AutoCloseable {
 
     /** Rewrites the files of {@code family}, which frees the disk space of deleted keys. {@link #close} cancels it. */
     public void compactFamily(RocksFamily family) {
-        compactRange(family, null, null); }
+        compactRange(family, null, null);
+    }
 
-/** Like {@link #compactFamily}, for the files that overlap a key range; a null bound is open. */
-public void compactRange(RocksFamily family, byte @Nullable [] startKey, byte @Nullable [] endKey) {
-runAction(() -> database.compactRange(getHandle(family), startKey, endKey, compactOptions)); }
+    /** Like {@link #compactFamily}, for the files that overlap a key range; a null bound is open. */
+    public void compactRange(RocksFamily family, byte @Nullable [] startKey, byte @Nullable [] endKey) {
+        runAction(() -> database.compactRange(getHandle(family), startKey, endKey, compactOptions));
+    }
 
     /** Reads every file except blob files, and fails with DATABASE_CORRUPTED on a checksum mismatch. */
     public void verifyChecksums() {

@@ -23,6 +23,7 @@ import io.sentinelsync.server.migration.RuleSets;
 import io.sentinelsync.server.status.ClusterStatus;
 import io.sentinelsync.server.status.NodeReporter;
 import io.sentinelsync.server.status.StatusCollector;
+import io.sentinelsync.server.verify.VerificationService;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.storage.StorageAdmin;
 import java.io.IOException;
@@ -94,6 +95,23 @@ public final class AdminRoutes {
                 "POST /admin/streams/:stream/expire-history",
                 request ->
                         storage.expireHistory(getStream(cluster, request).id()).join());
+    }
+
+    public void addVerificationRoutes(ClusterContext cluster, VerificationService verification) {
+        router.addRoute(
+                "POST /admin/streams/:stream/verify",
+                request -> verification.startVerification(
+                        getStream(cluster, request),
+                        request.body().length() > 0
+                                && request.decodeBody(VerificationService.Options.class)
+                                        .replicasOnly()));
+        router.addRoute(
+                "GET /admin/verifications/:id",
+                request -> verification
+                        .findReport(request.getParameter("id"))
+                        .orElseThrow(() -> new ServiceException(
+                                ServerError.NOT_FOUND,
+                                "This node's last verification is not id=" + request.getParameter("id"))));
     }
 
     public void addClusterRoutes(ClusterContext cluster, SentinelStore sentinelStore) {

@@ -24,9 +24,11 @@ final class BucketKeys {
     }
 
     /** {@code key} is that of a head, a segment or a history chunk. */
-static BucketKeys fromKey(byte[] key) { return new BucketKeys(new BinaryReader(Bytes.wrap(key, Short.BYTES, key.length - Short.BYTES)).readString()); }
+    static BucketKeys fromKey(byte[] key) {
+        return new BucketKeys(new BinaryReader(Bytes.wrap(key, Short.BYTES, key.length - Short.BYTES)).readString());
+    }
 
-/** Returns the lowest key of {@code partition}, which is also the exclusive upper bound of the preceding one. */
+    /** Returns the lowest key of {@code partition}, which is also the exclusive upper bound of the preceding one. */
     static byte[] getPartitionKey(int partition) {
         return createKeyWriter(partition, 0).toArray();
     }

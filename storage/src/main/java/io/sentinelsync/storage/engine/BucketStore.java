@@ -1,29 +1,24 @@
 package io.sentinelsync.storage.engine;
 
-import java.util.function.BiFunction;
-import java.util.Collection;
-import io.sentinelsync.cluster.rocks.RocksCursor;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.rocks.RocksBatch;
+import io.sentinelsync.cluster.rocks.RocksCursor;
 import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksSnapshot;
 import io.sentinelsync.cluster.rocks.RocksStore;
-import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.core.Operation;
 import io.sentinelsync.core.StreamHead;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -38,7 +33,7 @@ public final class BucketStore implements AutoCloseable {
 
     private final RocksStore database;
     private final EngineLimits limits;
-private final PackLog packLog;
+    private final PackLog packLog;
 
     /** Orders appends against rewrites of bucket heads. Fair, so that compaction cannot starve the feed. */
     private final ReentrantLock writeLock = new ReentrantLock(true);
@@ -62,7 +57,7 @@ private final PackLog packLog;
     private BucketStore(RocksStore database, EngineLimits limits) {
         this.database = database;
         this.limits = limits;
-packLog = new PackLog(database, limits);
+        packLog = new PackLog(database, limits);
         head = HEAD.readValue(database).orElse(StreamHead.INITIAL);
         partitions = PARTITIONS.readValue(database).orElse(PartitionState.EMPTY);
     }
@@ -79,12 +74,14 @@ packLog = new PackLog(database, limits);
     /** Applies the entry that follows {@link #getHead}, atomically with its position. */
     public void applyEntry(FeedEntry entry) {
         writeLocked(batch -> {
-checkEntryOrder(entry);
-if (partitions.isInFirstSnapshot() && head.checkpointId() > 0) { commitPartitions(batch, partitions.withSnapshotEnd(head.lastOpId())); }
-var writer = new EntryWriter(batch, partitions, limits);
-entry.operations().forEach(writer::addOperation);
-Collection<BucketKeys> sampledBuckets = writer.finishEntry(packLog);
-HEAD.writeValue(batch, entry.head());
+            checkEntryOrder(entry);
+            if (partitions.isInFirstSnapshot() && head.checkpointId() > 0) {
+                commitPartitions(batch, partitions.withSnapshotEnd(head.lastOpId()));
+            }
+            var writer = new EntryWriter(batch, partitions, limits);
+            entry.operations().forEach(writer::addOperation);
+            Collection<BucketKeys> sampledBuckets = writer.finishEntry(packLog);
+            HEAD.writeValue(batch, entry.head());
             batch.commit();
             head = entry.head();
             sampledBuckets.forEach(keys -> sealLongTail(batch, keys));
@@ -116,9 +113,10 @@ HEAD.writeValue(batch, entry.head());
 
     /** Deletes complete partitions. */
     public void dropPartitions(BitSet dropped) {
-        writeLocked(batch -> deletePartitions(batch, dropped)); }
+        writeLocked(batch -> deletePartitions(batch, dropped));
+    }
 
-/** Opens a snapshot of up to {@code maxPartitionCount} of the {@code requested} partitions that are complete. */
+    /** Opens a snapshot of up to {@code maxPartitionCount} of the {@code requested} partitions that are complete. */
     public PartitionExport openExport(BitSet requested, int maxPartitionCount) {
         writeLock.lock();
         try {
@@ -154,7 +152,9 @@ HEAD.writeValue(batch, entry.head());
                 HEAD.writeValue(batch, exportHead);
                 head = exportHead;
             }
-            commitPartitions(batch, partitions.withPartitions(subscribed, imported).withFeedStart(imported, exportHead.lastOpId()));
+            commitPartitions(
+                    batch,
+                    partitions.withPartitions(subscribed, imported).withFeedStart(imported, exportHead.lastOpId()));
         });
     }
 
@@ -169,14 +169,21 @@ HEAD.writeValue(batch, entry.head());
     /** Makes the imported partitions complete. Requires every chunk, and the feed to have reached the export's head. */
     public void finishImport() {
         writeLocked(batch -> {
-            checkState(partitions.getImporting().stream().allMatch(partition -> partitions.acceptsOperation(partition, head.lastOpId() + 1)), "head=%s is below the head of the export", head);
-commitPartitions(batch, partitions.withPartitions(partitions.getSubscribed(), new BitSet()));
-});}
+            checkState(
+                    partitions.getImporting().stream()
+                            .allMatch(partition -> partitions.acceptsOperation(partition, head.lastOpId() + 1)),
+                    "head=%s is below the head of the export",
+                    head);
+            commitPartitions(batch, partitions.withPartitions(partitions.getSubscribed(), new BitSet()));
+        });
+    }
 
-/** Deletes the partitions of an unfinished import, if there is one. */
-public void abortImport() { writeLocked(batch -> deletePartitions(batch, partitions.getImporting())); }
+    /** Deletes the partitions of an unfinished import, if there is one. */
+    public void abortImport() {
+        writeLocked(batch -> deletePartitions(batch, partitions.getImporting()));
+    }
 
-public <T> Optional<T> readState(StateRecord<T> stateRecord) {
+    public <T> Optional<T> readState(StateRecord<T> stateRecord) {
         return stateRecord.readValue(database);
     }
 
@@ -197,14 +204,18 @@ public <T> Optional<T> readState(StateRecord<T> stateRecord) {
     /** Reads all files, and fails with DATABASE_CORRUPTED if one is damaged. */
     public void verifyChecksums() {
         database.verifyChecksums();
-for (RocksFamily family : Families.PACKS) {
-// A cursor verifies each blob that it passes. It is reopened regularly, so that the store can close.
-byte[] key = new byte[Long.BYTES];
-while (key != null) {
-try (RocksCursor cursor = database.openCursor(family, key, null)) {
-for (int count = 0; count < limits.pageEntryCount() && cursor.isValid(); count++) { cursor.next(); }
-key = cursor.isValid() ? cursor.getKey() : null;
-}}}
+        for (RocksFamily family : Families.PACKS) {
+            // A cursor verifies each blob that it passes. It is reopened regularly, so that the store can close.
+            byte[] key = new byte[Long.BYTES];
+            while (key != null) {
+                try (RocksCursor cursor = database.openCursor(family, key, null)) {
+                    for (int count = 0; count < limits.pageEntryCount() && cursor.isValid(); count++) {
+                        cursor.next();
+                    }
+                    key = cursor.isValid() ? cursor.getKey() : null;
+                }
+            }
+        }
     }
 
     /** Rewrites all files but the packs, which frees the space of dropped partitions. */
@@ -255,12 +266,18 @@ key = cursor.isValid() ? cursor.getKey() : null;
     }
 
     /** Runs {@code body} under the write lock, commits its writes and returns its result. */
-<T> T updatePackLog(BiFunction<PackLog, RocksBatch, T> body) {
-writeLock.lock();
-try (RocksBatch batch = database.createBatch()) { T result = body.apply(packLog, batch); batch.commit(); return result; } finally { writeLock.unlock(); }
-}
+    <T> T updatePackLog(BiFunction<PackLog, RocksBatch, T> body) {
+        writeLock.lock();
+        try (RocksBatch batch = database.createBatch()) {
+            T result = body.apply(packLog, batch);
+            batch.commit();
+            return result;
+        } finally {
+            writeLock.unlock();
+        }
+    }
 
-private void checkEntryOrder(FeedEntry entry) {
+    private void checkEntryOrder(FeedEntry entry) {
         checkState(
                 entry.head().position().index() >= head.position().index(),
                 "entry head=%s precedes head=%s",
@@ -291,16 +308,29 @@ private void checkEntryOrder(FeedEntry entry) {
     }
 
     private void deletePartitions(RocksBatch batch, BitSet deleted) {
-if (deleted.isEmpty()) { return; }
-deleted.stream().forEach(partition -> {
-for (RocksFamily family : Families.PARTITIONED) { batch.deleteRange(family, BucketKeys.getPartitionKey(partition), BucketKeys.getPartitionKey(partition + 1)); }
-});
-BitSet complete = PartitionSets.subtract(partitions.getComplete(), deleted);
-packLog.estimateDroppedPartitions(batch, 1 - complete.cardinality() / Math.max(1.0, partitions.getComplete().cardinality()));
-commitPartitions(batch, partitions.withPartitions(complete, PartitionSets.subtract(partitions.getImporting(), deleted)).withFeedStart(deleted, head.lastOpId()));
-}
+        if (deleted.isEmpty()) {
+            return;
+        }
+        deleted.stream().forEach(partition -> {
+            for (RocksFamily family : Families.PARTITIONED) {
+                batch.deleteRange(
+                        family, BucketKeys.getPartitionKey(partition), BucketKeys.getPartitionKey(partition + 1));
+            }
+        });
+        BitSet complete = PartitionSets.subtract(partitions.getComplete(), deleted);
+        packLog.estimateDroppedPartitions(
+                batch,
+                1
+                        - complete.cardinality()
+                                / Math.max(1.0, partitions.getComplete().cardinality()));
+        commitPartitions(
+                batch,
+                partitions
+                        .withPartitions(complete, PartitionSets.subtract(partitions.getImporting(), deleted))
+                        .withFeedStart(deleted, head.lastOpId()));
+    }
 
-/** Publishes {@code state} before the commit, so that no snapshot lists a partition whose keys are deleted. */
+    /** Publishes {@code state} before the commit, so that no snapshot lists a partition whose keys are deleted. */
     private void commitPartitions(RocksBatch batch, PartitionState state) {
         partitions = state;
         PARTITIONS.writeValue(batch, state);

@@ -15,11 +15,12 @@ final class BucketTransaction {
     private final BucketKeys keys;
     private final EngineLimits limits;
     private final PartitionState partitions;
-private final BucketHead head;
-private final List<PackLog.DeletedPayload> deletedPayloads = new ArrayList<>();
+    private final BucketHead head;
+    private final List<PackLog.DeletedPayload> deletedPayloads = new ArrayList<>();
 
-    BucketTransaction(RocksReader reader, RocksBatch batch, BucketKeys keys, PartitionState partitions, EngineLimits limits) {
-this.partitions = partitions;
+    BucketTransaction(
+            RocksReader reader, RocksBatch batch, BucketKeys keys, PartitionState partitions, EngineLimits limits) {
+        this.partitions = partitions;
         this.reader = reader;
         this.batch = batch;
         this.keys = keys;
@@ -84,7 +85,7 @@ this.partitions = partitions;
     }
 
     void commit(PackLog packLog) {
-packLog.journalDeletions(batch, deletedPayloads);
+        packLog.journalDeletions(batch, deletedPayloads);
         batch.put(Families.HEADS, keys.getHeadKey(), head.encode());
         batch.commit();
     }
@@ -136,8 +137,8 @@ packLog.journalDeletions(batch, deletedPayloads);
                 return false;
             }
             if (!entry.isRemove() && partitions.isPacked(keys.getPartition(), entry.opId())) {
-deletedPayloads.add(new PackLog.DeletedPayload(entry.opId(), entry.payloadBytes()));
-} else if (!entry.isRemove()) {
+                deletedPayloads.add(new PackLog.DeletedPayload(entry.opId(), entry.payloadBytes()));
+            } else if (!entry.isRemove()) {
                 batch.delete(Families.PAYLOADS, keys.getPayloadKey(entry.opId()));
             }
             head.stored = head.stored.minus(new EntryTotals(1, entry.payloadBytes()));

@@ -3,18 +3,11 @@ package io.sentinelsync.storage.engine;
 import io.sentinelsync.cluster.rocks.RocksCursor;
 import io.sentinelsync.cluster.rocks.RocksError;
 import io.sentinelsync.cluster.rocks.RocksReader;
-import io.sentinelsync.core.BinaryReader;
-import io.sentinelsync.core.BinaryWriter;
-import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.Operation;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.StorageError;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** One bucket in a database snapshot, limited to the operations up to {@code throughOpId}. */
 record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long throughOpId) {
@@ -50,7 +43,10 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
             BucketPosition position =
                     cursor.isValid() ? HistoryChunk.decode(cursor.getValue()).findPosition(opId) : head.sealed;
             if (position.opId() > opId) {
-                throw new ServiceException(RocksError.DATABASE_CORRUPTED, "The history chunk of opId=%d is missing in partition=%d.".formatted(opId, keys.getPartition()));
+                throw new ServiceException(
+                        RocksError.DATABASE_CORRUPTED,
+                        "The history chunk of opId=%d is missing in partition=%d."
+                                .formatted(opId, keys.getPartition()));
             }
             return position;
         }
@@ -78,5 +74,4 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
         }
         return true;
     }
-
 }

@@ -2,6 +2,7 @@ package io.sentinelsync.storage.engine;
 
 import java.util.List;
 import java.util.function.Predicate;
+
 /** Decides which extents to collect. */
 final class CollectionPolicy {
     /** With the garbage that sweeps have not found yet, and after compression, disk stays below 1.5 times the live rows. */
@@ -21,19 +22,24 @@ final class CollectionPolicy {
     static List<Extent> selectExtents(List<Extent> extents, long unpackedBytes, EngineLimits limits) {
         long totalBytes = extents.stream().mapToLong(Extent::totalBytes).sum();
         long garbageBytes = extents.stream().mapToLong(Extent::garbageBytes).sum();
-        if (garbageBytes <= limits.extentBytes() / JOB_SIZE_FACTOR || garbageBytes <= MAX_GARBAGE_SHARE * (totalBytes + unpackedBytes)) {
+        if (garbageBytes <= limits.extentBytes() / JOB_SIZE_FACTOR
+                || garbageBytes <= MAX_GARBAGE_SHARE * (totalBytes + unpackedBytes)) {
             return List.of();
         }
-        long jobBytes = Math.max(limits.extentBytes(), Math.min(totalBytes / JOB_SIZE_FACTOR, JOB_SIZE_FACTOR * limits.extentBytes()));
+        long jobBytes = Math.max(
+                limits.extentBytes(), Math.min(totalBytes / JOB_SIZE_FACTOR, JOB_SIZE_FACTOR * limits.extentBytes()));
         int relocatedCount = (int) extents.stream().filter(Extent::relocated).count();
         int start = findBestStart(extents, relocatedCount);
         int end = start + 1;
         long selectedBytes = extents.get(start).totalBytes();
         double minShare = 0.9 * extents.get(start).getGarbageShare();
         // Small neighbors are included so that the number of extents and files stays bounded.
-        Predicate<Extent> isWorthMerging = extent -> extent.getLiveBytes() <= jobBytes / 8 || extent.getGarbageShare() >= minShare;
+        Predicate<Extent> isWorthMerging =
+                extent -> extent.getLiveBytes() <= jobBytes / 8 || extent.getGarbageShare() >= minShare;
         boolean collectsNewPacks = start == relocatedCount;
-        while (end < extents.size() && selectedBytes < jobBytes && (collectsNewPacks || (end < relocatedCount && isWorthMerging.test(extents.get(end))))) {
+        while (end < extents.size()
+                && selectedBytes < jobBytes
+                && (collectsNewPacks || (end < relocatedCount && isWorthMerging.test(extents.get(end))))) {
             selectedBytes += extents.get(end++).totalBytes();
         }
         if (start > 0 && extents.get(start - 1).getLiveBytes() <= jobBytes / 8) {

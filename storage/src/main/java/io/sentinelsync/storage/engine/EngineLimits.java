@@ -10,6 +10,12 @@ package io.sentinelsync.storage.engine;
  * @param packBytes the size of a pack, all of which is decompressed to read one payload
  * @param extentBytes the size at which an extent of new packs is closed
  */
-public record EngineLimits(int tailEntryCount, int segmentEntryCount, int pageEntryCount, int sweepRowCount, int packBytes, long extentBytes) {
+public record EngineLimits(
+        int tailEntryCount,
+        int segmentEntryCount,
+        int pageEntryCount,
+        int sweepRowCount,
+        int packBytes,
+        long extentBytes) {
     public static final EngineLimits DEFAULT = new EngineLimits(128, 512, 2048, 200_000, 8 << 10, 8 << 20);
 }

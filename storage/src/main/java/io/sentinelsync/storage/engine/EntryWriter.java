@@ -1,14 +1,15 @@
 package io.sentinelsync.storage.engine;
 
-import java.util.ArrayList;
+import io.sentinelsync.cluster.rocks.RocksBatch;
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Operation;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.sentinelsync.core.Operation;
-import io.sentinelsync.cluster.rocks.RocksBatch;
 import java.util.SplittableRandom;
+
 /** Adds the operations of one feed entry to a batch, without reading the database. */
 final class EntryWriter {
     private record Tail(BucketKeys keys, BinaryWriter records) {}
@@ -27,7 +28,9 @@ final class EntryWriter {
     }
 
     void addOperation(Operation operation) {
-        Tail tail = tails.computeIfAbsent(operation.bucket(), bucket -> new Tail(new BucketKeys(bucket), new BinaryWriter(IndexEntry.ENCODED_BYTES)));
+        Tail tail = tails.computeIfAbsent(
+                operation.bucket(),
+                bucket -> new Tail(new BucketKeys(bucket), new BinaryWriter(IndexEntry.ENCODED_BYTES)));
         int partition = tail.keys().getPartition();
         long opId = operation.opId();
         if (!partitions.acceptsOperation(partition, opId)) {
@@ -53,7 +56,8 @@ final class EntryWriter {
         packLog.appendPayloads(batch, packedPayloads);
         for (Tail tail : tails.values()) {
             if (tail.records().size() > 0) {
-                batch.merge(Families.HEADS, tail.keys().getHeadKey(), tail.records().toArray());
+                batch.merge(
+                        Families.HEADS, tail.keys().getHeadKey(), tail.records().toArray());
             }
         }
         return sampledBuckets.values();

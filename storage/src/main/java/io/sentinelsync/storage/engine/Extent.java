@@ -1,6 +1,7 @@
 package io.sentinelsync.storage.engine;
 
 import io.sentinelsync.core.Codec;
+
 /**
  * The packs from {@code firstOpId} up to the next extent: the unit in which garbage is counted and collected.
  *
@@ -9,7 +10,10 @@ import io.sentinelsync.core.Codec;
  */
 record Extent(long firstOpId, long totalBytes, long garbageBytes, boolean relocated) {
     static final Codec<Extent> CODEC = new Codec<>(
-            (extent, writer) -> writer.writeLong(extent.firstOpId).writeVarLong(extent.totalBytes).writeVarLong(extent.garbageBytes).writeBoolean(extent.relocated),
+            (extent, writer) -> writer.writeLong(extent.firstOpId)
+                    .writeVarLong(extent.totalBytes)
+                    .writeVarLong(extent.garbageBytes)
+                    .writeBoolean(extent.relocated),
             reader -> new Extent(reader.readLong(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean()));
 
     long getLiveBytes() {

@@ -1,11 +1,11 @@
 package io.sentinelsync.storage.engine;
 
+import com.google.common.collect.ImmutableList;
+import io.sentinelsync.cluster.rocks.RocksFamily;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
-import com.google.common.collect.ImmutableList;
-import io.sentinelsync.cluster.rocks.RocksFamily;
 import org.rocksdb.StringAppendOperator;
 
 /** The column families of a stream's database. The journal entry on the storage layout has the measured alternatives. */
@@ -16,7 +16,8 @@ final class Families {
     static final RocksFamily HISTORY = new RocksFamily("history", 4096, Families::configureIndex);
 
     /** Payloads of the first snapshot and of copies, one entry each, adjacent by bucket. */
-    static final RocksFamily PAYLOADS = new RocksFamily("payloads", 16384, options -> useUniversalCompaction(options, 10, 40));
+    static final RocksFamily PAYLOADS =
+            new RocksFamily("payloads", 16384, options -> useUniversalCompaction(options, 10, 40));
 
     static final RocksFamily NEW_PACKS = new RocksFamily("new-packs", 1024, Families::configurePacks);
     static final RocksFamily RELOCATED_PACKS = new RocksFamily("relocated-packs", 1024, Families::configurePacks);
@@ -28,7 +29,11 @@ final class Families {
     /** In ID order: every relocated payload precedes every new one. */
     static final ImmutableList<RocksFamily> PACKS = ImmutableList.of(RELOCATED_PACKS, NEW_PACKS);
 
-    static final ImmutableList<RocksFamily> ALL = ImmutableList.<RocksFamily>builder().addAll(PARTITIONED).addAll(PACKS).add(GARBAGE).build();
+    static final ImmutableList<RocksFamily> ALL = ImmutableList.<RocksFamily>builder()
+            .addAll(PARTITIONED)
+            .addAll(PACKS)
+            .add(GARBAGE)
+            .build();
 
     private Families() {}
 
@@ -47,15 +52,22 @@ final class Families {
 
     /** Flushes are small and span all keys, so leveled compaction would rewrite a whole level for every few of them. */
     private static void useUniversalCompaction(ColumnFamilyOptions options, int sortedRunCount, int extraSpacePercent) {
-        try (var universal = new CompactionOptionsUniversal().setSizeRatio(20).setMaxSizeAmplificationPercent(extraSpacePercent)) {
-            options.setCompactionStyle(CompactionStyle.UNIVERSAL).setCompactionOptionsUniversal(universal).setLevel0FileNumCompactionTrigger(sortedRunCount)
-                    .setLevel0SlowdownWritesTrigger(30).setLevel0StopWritesTrigger(50);
+        try (var universal =
+                new CompactionOptionsUniversal().setSizeRatio(20).setMaxSizeAmplificationPercent(extraSpacePercent)) {
+            options.setCompactionStyle(CompactionStyle.UNIVERSAL)
+                    .setCompactionOptionsUniversal(universal)
+                    .setLevel0FileNumCompactionTrigger(sortedRunCount)
+                    .setLevel0SlowdownWritesTrigger(30)
+                    .setLevel0StopWritesTrigger(50);
         }
     }
 
     /** Blob files are written once. RocksDB deletes one when {@link PackCollector} has deleted all of its packs. */
     private static void configurePacks(ColumnFamilyOptions options) {
-        options.setCompressionType(CompressionType.NO_COMPRESSION).setEnableBlobFiles(true).setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setTargetFileSizeBase(1 << 20).setMaxBytesForLevelBase(4 << 20);
+        options.setCompressionType(CompressionType.NO_COMPRESSION)
+                .setEnableBlobFiles(true)
+                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setTargetFileSizeBase(1 << 20)
+                .setMaxBytesForLevelBase(4 << 20);
     }
 }

@@ -37,9 +37,11 @@ record IndexEntry(long opId, int checksum, int bucketChecksum, RowHash rowHash, 
         };
     }
 
-    static int computePayloadBytes(Bytes rowKey, Bytes data) { return 1 + rowKey.length() + data.length(); }
+    static int computePayloadBytes(Bytes rowKey, Bytes data) {
+        return 1 + rowKey.length() + data.length();
+    }
 
-boolean isRemove() {
+    boolean isRemove() {
         return payloadBytes == 0;
     }
 

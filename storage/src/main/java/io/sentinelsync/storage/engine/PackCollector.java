@@ -1,20 +1,20 @@
 package io.sentinelsync.storage.engine;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.sentinelsync.core.BinaryReader;
-import io.sentinelsync.core.Bytes;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.function.Predicate;
+import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.rocks.RocksBatch;
 import io.sentinelsync.cluster.rocks.RocksCursor;
 import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.cluster.rocks.RocksStore;
-import com.google.common.primitives.Longs;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.storage.engine.PackLog.DeletedPayload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Frees deleted payloads by copying the live ones of some extents into new packs. Payloads are addressed by operation
@@ -40,10 +40,12 @@ public final class PackCollector {
     /** Collects until the garbage is within its budget. */
     public void collectGarbage() {
         while (true) {
-            if (store.updatePackLog((log, batch) -> log.claimJournal(log.listExtents().stream().mapToLong(Extent::totalBytes).sum() / JOURNAL_DIVISOR))) {
+            if (store.updatePackLog((log, batch) -> log.claimJournal(
+                    log.listExtents().stream().mapToLong(Extent::totalBytes).sum() / JOURNAL_DIVISOR))) {
                 regroupJournal();
             }
-            List<Extent> selected = CollectionPolicy.selectExtents(listExtents(), database.getDiskBytes(Families.PAYLOADS), limits);
+            List<Extent> selected =
+                    CollectionPolicy.selectExtents(listExtents(), database.getDiskBytes(Families.PAYLOADS), limits);
             if (selected.isEmpty()) {
                 return;
             }
@@ -77,36 +79,48 @@ public final class PackCollector {
     /** Collects adjacent extents, and calls {@code afterTransaction} at each intermediate state. */
     void collectExtents(List<Extent> extents, Runnable afterTransaction) {
         long firstOpId = extents.get(0).firstOpId();
-        long endOpId = store.updatePackLog((log, batch) -> log.closeExtent(extents.get(extents.size() - 1), store.getHead().lastOpId()));
+        long endOpId = store.updatePackLog((log, batch) ->
+                log.closeExtent(extents.get(extents.size() - 1), store.getHead().lastOpId()));
         List<byte[]> garbageKeys = new ArrayList<>();
         LongStream.Builder garbageOpIds = LongStream.builder();
         try (RocksCursor cursor = openGarbageCursor(PackLog.EXTENT_GARBAGE_TAG, firstOpId, endOpId)) {
             for (; cursor.isValid(); cursor.next()) {
                 garbageKeys.add(cursor.getKey());
-                DeletedPayload.LIST_CODEC.decode(Bytes.wrap(cursor.getValue())).forEach(payload -> garbageOpIds.add(payload.opId()));
+                DeletedPayload.LIST_CODEC
+                        .decode(Bytes.wrap(cursor.getValue()))
+                        .forEach(payload -> garbageOpIds.add(payload.opId()));
             }
         }
         long[] sortedGarbage = garbageOpIds.build().sorted().toArray();
         PartitionState partitions = store.getPartitions();
-        Predicate<PackedPayload> isLive = payload -> partitions.isPacked(payload.partition(), payload.opId()) && Arrays.binarySearch(sortedGarbage, payload.opId()) < 0;
-// No pack spans two extents, because after a crash they can be collected separately.
-long liveBytes = IntStream.range(0, extents.size()).mapToLong(index -> relocatePayloads(
-extents.get(index).firstOpId(), index + 1 < extents.size() ? extents.get(index + 1).firstOpId() : endOpId, isLive, afterTransaction)).sum();
-store.updatePackLog((log, batch) -> {
+        Predicate<PackedPayload> isLive = payload -> partitions.isPacked(payload.partition(), payload.opId())
+                && Arrays.binarySearch(sortedGarbage, payload.opId()) < 0;
+        // No pack spans two extents, because after a crash they can be collected separately.
+        long liveBytes = IntStream.range(0, extents.size())
+                .mapToLong(index -> relocatePayloads(
+                        extents.get(index).firstOpId(),
+                        index + 1 < extents.size() ? extents.get(index + 1).firstOpId() : endOpId,
+                        isLive,
+                        afterTransaction))
+                .sum();
+        store.updatePackLog((log, batch) -> {
             garbageKeys.forEach(key -> batch.delete(Families.GARBAGE, key));
             log.replaceExtents(batch, extents, liveBytes);
             return true;
         });
         // The flush gives the new extent its own blob files. Compacting the keys releases the old ones.
         database.flush();
-        Families.PACKS.forEach(family -> database.compactRange(family, Longs.toByteArray(firstOpId), Longs.toByteArray(endOpId)));
+        Families.PACKS.forEach(
+                family -> database.compactRange(family, Longs.toByteArray(firstOpId), Longs.toByteArray(endOpId)));
     }
 
-    private long relocatePayloads(long firstOpId, long endOpId, Predicate<PackedPayload> isLive, Runnable afterTransaction) {
+    private long relocatePayloads(
+            long firstOpId, long endOpId, Predicate<PackedPayload> isLive, Runnable afterTransaction) {
         try (RocksBatch batch = database.createBatch()) {
             var writer = new PackWriter(batch, Families.RELOCATED_PACKS, limits);
             for (RocksFamily family : Families.PACKS) {
-                try (RocksCursor cursor = database.openCursor(family, Longs.toByteArray(firstOpId), Longs.toByteArray(endOpId))) {
+                try (RocksCursor cursor =
+                        database.openCursor(family, Longs.toByteArray(firstOpId), Longs.toByteArray(endOpId))) {
                     while (cursor.isValid()) {
                         for (int count = 0; count < TRANSACTION_PACK_COUNT && cursor.isValid(); cursor.next()) {
                             byte[] pack = cursor.getValue();
@@ -135,6 +149,7 @@ store.updatePackLog((log, batch) -> {
     }
 
     private RocksCursor openGarbageCursor(int tag, long firstOpId, long endOpId) {
-        return database.openCursor(Families.GARBAGE, PackLog.createKey(tag, firstOpId), PackLog.createKey(tag, endOpId));
+        return database.openCursor(
+                Families.GARBAGE, PackLog.createKey(tag, firstOpId), PackLog.createKey(tag, endOpId));
     }
 }

@@ -1,15 +1,16 @@
 package io.sentinelsync.storage.engine;
 
+import io.sentinelsync.cluster.rocks.RocksBatch;
+import io.sentinelsync.cluster.rocks.RocksCursor;
+import io.sentinelsync.cluster.rocks.RocksReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.sentinelsync.cluster.rocks.RocksBatch;
-import io.sentinelsync.cluster.rocks.RocksCursor;
-import io.sentinelsync.cluster.rocks.RocksReader;
 import java.util.TreeMap;
+
 /**
  * Appends packs and accounts for their garbage. The caller holds the store's write lock.
  *
@@ -25,7 +26,9 @@ final class PackLog {
 
     record DeletedPayload(long opId, int bytes) {
         static final Codec<List<DeletedPayload>> LIST_CODEC = new Codec<>(
-                (list, writer) -> writer.writeList(list, (payload, output) -> output.writeLong(payload.opId).writeVarLong(payload.bytes)),
+                (list, writer) -> writer.writeList(
+                        list,
+                        (payload, output) -> output.writeLong(payload.opId).writeVarLong(payload.bytes)),
                 reader -> reader.readList(input -> new DeletedPayload(input.readLong(), input.readVarInt())));
     }
 
@@ -38,7 +41,8 @@ final class PackLog {
 
     PackLog(RocksReader reader, EngineLimits limits) {
         this.limits = limits;
-        try (RocksCursor cursor = reader.openCursor(Families.GARBAGE, createKey(EXTENT_TAG, 0), createKey(EXTENT_TAG, Long.MAX_VALUE))) {
+        try (RocksCursor cursor =
+                reader.openCursor(Families.GARBAGE, createKey(EXTENT_TAG, 0), createKey(EXTENT_TAG, Long.MAX_VALUE))) {
             for (; cursor.isValid(); cursor.next()) {
                 Extent extent = Extent.CODEC.decode(Bytes.wrap(cursor.getValue()));
                 extents.put(extent.firstOpId(), extent);
@@ -62,7 +66,9 @@ final class PackLog {
         var writer = new PackWriter(batch, Families.NEW_PACKS, limits);
         payloads.forEach(writer::addPayload);
         writer.finishPack();
-        Extent extent = lastExtentOpen ? extents.lastEntry().getValue() : new Extent(payloads.get(0).opId(), 0, 0, false);
+        Extent extent = lastExtentOpen
+                ? extents.lastEntry().getValue()
+                : new Extent(payloads.get(0).opId(), 0, 0, false);
         putExtent(batch, extent.plusPayloads(writer.getTotalBytes()));
         lastExtentOpen = extent.totalBytes() + writer.getTotalBytes() < limits.extentBytes();
     }
@@ -86,7 +92,8 @@ final class PackLog {
     void assignGarbage(RocksBatch batch, List<DeletedPayload> deleted) {
         int end = deleted.size();
         while (end > 0) {
-            Map.Entry<Long, Extent> entry = extents.floorEntry(deleted.get(end - 1).opId());
+            Map.Entry<Long, Extent> entry =
+                    extents.floorEntry(deleted.get(end - 1).opId());
             if (entry == null) {
                 // The rest was collected because its partition was dropped.
                 return;
@@ -95,14 +102,18 @@ final class PackLog {
             while (start > 0 && deleted.get(start - 1).opId() >= entry.getKey()) {
                 start--;
             }
-            putExtent(batch, entry.getValue().plusGarbage(putDeletions(batch, EXTENT_GARBAGE_TAG, deleted.subList(start, end))));
+            putExtent(
+                    batch,
+                    entry.getValue().plusGarbage(putDeletions(batch, EXTENT_GARBAGE_TAG, deleted.subList(start, end))));
             end = start;
         }
     }
 
     /** Counts {@code share} of the live bytes as garbage. A collection recognizes the payloads by their partition. */
     void estimateDroppedPartitions(RocksBatch batch, double share) {
-        listExtents().forEach(extent -> putExtent(batch, extent.plusGarbage((long) Math.ceil(share * extent.getLiveBytes()))));
+        listExtents()
+                .forEach(extent ->
+                        putExtent(batch, extent.plusGarbage((long) Math.ceil(share * extent.getLiveBytes()))));
     }
 
     /** Keeps later payloads out of {@code extent} and returns its exclusive end; {@code lastOpId} is the store's. */
@@ -125,12 +136,18 @@ final class PackLog {
 
     private void putExtent(RocksBatch batch, Extent extent) {
         extents.put(extent.firstOpId(), extent);
-        batch.put(Families.GARBAGE, createKey(EXTENT_TAG, extent.firstOpId()), Extent.CODEC.encode(extent).toArray());
+        batch.put(
+                Families.GARBAGE,
+                createKey(EXTENT_TAG, extent.firstOpId()),
+                Extent.CODEC.encode(extent).toArray());
     }
 
     /** A payload is deleted once, so the ID of any element is a unique key. Returns the size of the payloads. */
     private static long putDeletions(RocksBatch batch, int tag, List<DeletedPayload> deleted) {
-        batch.put(Families.GARBAGE, createKey(tag, deleted.get(0).opId()), DeletedPayload.LIST_CODEC.encode(deleted).toArray());
+        batch.put(
+                Families.GARBAGE,
+                createKey(tag, deleted.get(0).opId()),
+                DeletedPayload.LIST_CODEC.encode(deleted).toArray());
         long bytes = 0;
         for (DeletedPayload payload : deleted) {
             bytes += payload.bytes();

@@ -1,11 +1,11 @@
 package io.sentinelsync.storage.engine;
 
-import java.util.ArrayList;
-import io.sentinelsync.core.BinaryWriter;
-import java.util.List;
+import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.rocks.RocksBatch;
 import io.sentinelsync.cluster.rocks.RocksFamily;
-import com.google.common.primitives.Longs;
+import io.sentinelsync.core.BinaryWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Groups payloads, given in ID order, into packs. */
 final class PackWriter {

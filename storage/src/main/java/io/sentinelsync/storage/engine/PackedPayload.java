@@ -3,6 +3,7 @@ package io.sentinelsync.storage.engine;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+
 /**
  * An element of a pack. A pack holds consecutive payloads of any buckets under the ID of the last, so the database's
  * cost per entry is paid once for several operations, and they compress together.

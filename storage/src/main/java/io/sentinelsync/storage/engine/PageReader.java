@@ -48,7 +48,7 @@ final class PageReader {
         truncateEntries(maxBytes);
 
         List<Operation> operations = new ArrayList<>(entries.size() + 2);
-entries.forEach(entry -> operations.add(payloads.readOperation(view.keys(), entry)));
+        entries.forEach(entry -> operations.add(payloads.readOperation(view.keys(), entry)));
         int omittedChecksum = end.checksum()
                 - start.checksum()
                 - entries.stream().mapToInt(IndexEntry::checksum).sum();

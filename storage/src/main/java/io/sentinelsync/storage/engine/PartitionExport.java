@@ -1,20 +1,21 @@
 package io.sentinelsync.storage.engine;
 
-import java.util.ArrayDeque;
-import io.sentinelsync.core.BinaryReader;
-import io.sentinelsync.core.BinaryWriter;
-import java.util.BitSet;
-import io.sentinelsync.core.Bytes;
-import java.util.Deque;
-import io.sentinelsync.core.Operation;
 import io.sentinelsync.cluster.rocks.RocksBatch;
 import io.sentinelsync.cluster.rocks.RocksCursor;
 import io.sentinelsync.cluster.rocks.RocksError;
 import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.cluster.rocks.RocksReader;
 import io.sentinelsync.cluster.rocks.RocksSnapshot;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Operation;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamHead;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+
 /** Streams the stored records of some partitions from a snapshot, in chunks, with all payloads unpacked. Thread-safe. */
 public final class PartitionExport implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
@@ -39,8 +40,9 @@ public final class PartitionExport implements AutoCloseable {
         this.head = head;
         this.partitions = partitions;
         payloads = new PayloadReader(snapshot, state);
-        partitions.stream().forEach(partition -> Families.PARTITIONED.forEach(
-                family -> remainingRanges.add(new KeyRange(family, partition, Bytes.wrap(BucketKeys.getPartitionKey(partition))))));
+        partitions.stream()
+                .forEach(partition -> Families.PARTITIONED.forEach(family -> remainingRanges.add(
+                        new KeyRange(family, partition, Bytes.wrap(BucketKeys.getPartitionKey(partition))))));
     }
 
     /** Returns the head at which the snapshot was taken. */
@@ -55,7 +57,8 @@ public final class PartitionExport implements AutoCloseable {
     /** Returns the next records, about {@code maxBytes} of them, or empty bytes after the last. */
     public synchronized Bytes readChunk(int maxBytes) {
         if (closed) {
-            throw new ServiceException(RocksError.DATABASE_CLOSED, "The export of partitions=%s is closed.".formatted(partitions));
+            throw new ServiceException(
+                    RocksError.DATABASE_CLOSED, "The export of partitions=%s is closed.".formatted(partitions));
         }
         if (remainingRanges.isEmpty() && remainingEntries.isEmpty()) {
             return Bytes.EMPTY;
@@ -63,12 +66,14 @@ public final class PartitionExport implements AutoCloseable {
         BinaryWriter chunk = new BinaryWriter(maxBytes + maxBytes / 8).writeByte(FORMAT_VERSION);
         while (writePackedPayloads(chunk, maxBytes) && !remainingRanges.isEmpty()) {
             KeyRange range = remainingRanges.remove();
-            try (RocksCursor cursor = snapshot.openCursor(range.family(), range.startKey().toArray(), BucketKeys.getPartitionKey(range.partition() + 1))) {
+            try (RocksCursor cursor = snapshot.openCursor(
+                    range.family(), range.startKey().toArray(), BucketKeys.getPartitionKey(range.partition() + 1))) {
                 for (; writePackedPayloads(chunk, maxBytes) && cursor.isValid(); cursor.next()) {
                     writeRecord(chunk, range.family(), cursor.getKey(), cursor.getValue());
                 }
                 if (cursor.isValid()) {
-                    remainingRanges.addFirst(new KeyRange(range.family(), range.partition(), Bytes.wrap(cursor.getKey())));
+                    remainingRanges.addFirst(
+                            new KeyRange(range.family(), range.partition(), Bytes.wrap(cursor.getKey())));
                 }
             }
         }
@@ -91,7 +96,10 @@ public final class PartitionExport implements AutoCloseable {
             Bytes value = reader.readBytes();
             byte[] newerTailRecords = family.equals(Families.HEADS) ? target.get(family, key) : null;
             if (newerTailRecords != null) {
-                value = new BinaryWriter().writeRaw(value).writeRaw(Bytes.wrap(newerTailRecords)).toBytes();
+                value = new BinaryWriter()
+                        .writeRaw(value)
+                        .writeRaw(Bytes.wrap(newerTailRecords))
+                        .toBytes();
             }
             batch.put(family, key, value.toArray());
         }
@@ -102,16 +110,23 @@ public final class PartitionExport implements AutoCloseable {
         while (chunk.size() <= maxBytes && !remainingEntries.isEmpty()) {
             PackedEntry packed = remainingEntries.remove();
             Operation put = payloads.readOperation(packed.keys(), packed.entry());
-            writeRecord(chunk, Families.PAYLOADS, packed.keys().getPayloadKey(put.opId()), PayloadReader.encodeUnpacked(put));
+            writeRecord(
+                    chunk,
+                    Families.PAYLOADS,
+                    packed.keys().getPayloadKey(put.opId()),
+                    PayloadReader.encodeUnpacked(put));
         }
         return chunk.size() <= maxBytes;
     }
 
     private void writeRecord(BinaryWriter chunk, RocksFamily family, byte[] key, byte[] value) {
-        chunk.writeByte(Families.PARTITIONED.indexOf(family)).writeBytes(Bytes.wrap(key)).writeBytes(Bytes.wrap(value));
+        chunk.writeByte(Families.PARTITIONED.indexOf(family))
+                .writeBytes(Bytes.wrap(key))
+                .writeBytes(Bytes.wrap(value));
         if (family.equals(Families.SEGMENTS) || family.equals(Families.HEADS)) {
             BucketKeys keys = BucketKeys.fromKey(key);
-            for (IndexEntry entry : family.equals(Families.HEADS) ? BucketHead.decode(value).tail : IndexEntry.decodeSegment(value)) {
+            for (IndexEntry entry :
+                    family.equals(Families.HEADS) ? BucketHead.decode(value).tail : IndexEntry.decodeSegment(value)) {
                 if (payloads.isPacked(keys, entry)) {
                     remainingEntries.add(new PackedEntry(keys, entry));
                 }

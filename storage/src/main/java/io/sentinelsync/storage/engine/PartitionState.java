@@ -1,15 +1,17 @@
 package io.sentinelsync.storage.engine;
 
-import java.util.Arrays;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
-import java.util.BitSet;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.LongStream;
+
 /** The partitions of a store, and where their payloads are. Immutable. */
 public final class PartitionState {
-    static final PartitionState EMPTY = new PartitionState(new BitSet(), new BitSet(), new long[Buckets.PARTITION_COUNT], Long.MAX_VALUE, 0);
+    static final PartitionState EMPTY =
+            new PartitionState(new BitSet(), new BitSet(), new long[Buckets.PARTITION_COUNT], Long.MAX_VALUE, 0);
 
     private final BitSet complete;
     private final BitSet importing;
@@ -22,7 +24,8 @@ public final class PartitionState {
 
     private final long generation;
 
-    private PartitionState(BitSet complete, BitSet importing, long[] feedStartOpIds, long snapshotEndOpId, long generation) {
+    private PartitionState(
+            BitSet complete, BitSet importing, long[] feedStartOpIds, long snapshotEndOpId, long generation) {
         this.complete = complete;
         this.importing = importing;
         this.feedStartOpIds = feedStartOpIds;
@@ -70,7 +73,12 @@ public final class PartitionState {
     }
 
     PartitionState withPartitions(BitSet newComplete, BitSet newImporting) {
-        return new PartitionState((BitSet) newComplete.clone(), (BitSet) newImporting.clone(), feedStartOpIds, snapshotEndOpId, generation + 1);
+        return new PartitionState(
+                (BitSet) newComplete.clone(),
+                (BitSet) newImporting.clone(),
+                feedStartOpIds,
+                snapshotEndOpId,
+                generation + 1);
     }
 
     PartitionState withFeedStart(BitSet partitions, long opId) {
@@ -91,7 +99,12 @@ public final class PartitionState {
 
     static PartitionState readFrom(BinaryReader reader) {
         return new PartitionState(
-                BitSet.valueOf(reader.readBytes().toArray()), BitSet.valueOf(reader.readBytes().toArray()),
-                LongStream.generate(reader::readVarLong).limit(Buckets.PARTITION_COUNT).toArray(), reader.readLong(), 0);
+                BitSet.valueOf(reader.readBytes().toArray()),
+                BitSet.valueOf(reader.readBytes().toArray()),
+                LongStream.generate(reader::readVarLong)
+                        .limit(Buckets.PARTITION_COUNT)
+                        .toArray(),
+                reader.readLong(),
+                0);
     }
 }

@@ -1,19 +1,19 @@
 package io.sentinelsync.storage.engine;
 
-import java.util.Arrays;
-import io.sentinelsync.core.BinaryReader;
-import io.sentinelsync.core.BinaryWriter;
-import io.sentinelsync.core.Bytes;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.sentinelsync.core.Operation;
+import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.rocks.RocksCursor;
 import io.sentinelsync.cluster.rocks.RocksError;
 import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.cluster.rocks.RocksReader;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Operation;
 import io.sentinelsync.core.ServiceException;
-import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Loads payloads from a snapshot: from packs, or from their own entries. Not thread-safe. */
 final class PayloadReader implements AutoCloseable {
@@ -33,7 +33,10 @@ final class PayloadReader implements AutoCloseable {
     }
 
     static byte[] encodeUnpacked(Operation put) {
-        return new BinaryWriter(IndexEntry.computePayloadBytes(put.rowKey(), put.data())).writeBytes(put.rowKey()).writeRaw(put.data()).toArray();
+        return new BinaryWriter(IndexEntry.computePayloadBytes(put.rowKey(), put.data()))
+                .writeBytes(put.rowKey())
+                .writeRaw(put.data())
+                .toArray();
     }
 
     boolean isPacked(BucketKeys keys, IndexEntry entry) {
@@ -43,13 +46,22 @@ final class PayloadReader implements AutoCloseable {
     /** Is fastest for a bucket's entries in ID order. */
     Operation readOperation(BucketKeys keys, IndexEntry entry) {
         if (entry.isRemove()) {
-            return new Operation(keys.getBucket(), entry.opId(), Operation.Kind.REMOVE, entry.checksum(), entry.removedRowKey(), Bytes.EMPTY);
+            return new Operation(
+                    keys.getBucket(),
+                    entry.opId(),
+                    Operation.Kind.REMOVE,
+                    entry.checksum(),
+                    entry.removedRowKey(),
+                    Bytes.EMPTY);
         }
         PackedPayload payload = isPacked(keys, entry) ? findPacked(entry.opId()) : findUnpacked(keys, entry.opId());
         if (payload == null) {
-            throw new ServiceException(RocksError.DATABASE_CORRUPTED, "The payload of opId=%d is missing in partition=%d.".formatted(entry.opId(), keys.getPartition()));
+            throw new ServiceException(
+                    RocksError.DATABASE_CORRUPTED,
+                    "The payload of opId=%d is missing in partition=%d.".formatted(entry.opId(), keys.getPartition()));
         }
-        return new Operation(keys.getBucket(), entry.opId(), Operation.Kind.PUT, entry.checksum(), payload.rowKey(), payload.data());
+        return new Operation(
+                keys.getBucket(), entry.opId(), Operation.Kind.PUT, entry.checksum(), payload.rowKey(), payload.data());
     }
 
     @Override
@@ -82,7 +94,11 @@ final class PayloadReader implements AutoCloseable {
             packReadOpId = payload.opId();
             if (payload.opId() == opId) {
                 // Copies, because views would keep one pack reachable per row of a page.
-                return new PackedPayload(opId, payload.partition(), Bytes.wrap(payload.rowKey().toArray()), Bytes.wrap(payload.data().toArray()));
+                return new PackedPayload(
+                        opId,
+                        payload.partition(),
+                        Bytes.wrap(payload.rowKey().toArray()),
+                        Bytes.wrap(payload.data().toArray()));
             }
         }
         return null;

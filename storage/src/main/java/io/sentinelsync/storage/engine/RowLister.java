@@ -18,14 +18,14 @@ final class RowLister {
 
     private final RocksReader reader;
     private final PayloadReader payloads;
-private final int maxRowCount;
+    private final int maxRowCount;
     private final long throughOpId;
     private final List<RowPage.Row> rows = new ArrayList<>();
     private final Map<String, Integer> bucketChecksums = new LinkedHashMap<>();
     private long payloadBytes;
 
     RowLister(RocksReader reader, PayloadReader payloads, EngineLimits limits, long throughOpId) {
-this.payloads = payloads;
+        this.payloads = payloads;
         this.reader = reader;
         this.throughOpId = throughOpId;
         maxRowCount = limits.pageEntryCount();
@@ -40,10 +40,7 @@ this.payloads = payloads;
                 reader.openCursor(Families.HEADS, startKey, BucketKeys.getPartitionKey(partition + 1))) {
             for (; heads.isValid(); heads.next()) {
                 var view = new BucketView(
-                        reader,
-                        BucketKeys.fromKey(heads.getKey()),
-                        BucketHead.decode(heads.getValue()),
-                        throughOpId);
+                        reader, BucketKeys.fromKey(heads.getKey()), BucketHead.decode(heads.getValue()), throughOpId);
                 BucketPosition last = view.findPosition(throughOpId);
                 if (last.opId() == 0) {
                     continue;
@@ -81,7 +78,7 @@ this.payloads = payloads;
             }
         }
         for (IndexEntry entry : selected) {
-Operation put = payloads.readOperation(view.keys(), entry);
+            Operation put = payloads.readOperation(view.keys(), entry);
             rows.add(new RowPage.Row(
                     put.bucket(),
                     put.opId(),

@@ -14,13 +14,13 @@ public final class StoreSnapshot implements AutoCloseable {
     private final RocksSnapshot snapshot;
     private final PartitionState partitions;
     private final EngineLimits limits;
-private final PayloadReader payloads;
+    private final PayloadReader payloads;
 
     StoreSnapshot(RocksSnapshot snapshot, PartitionState partitions, EngineLimits limits) {
         this.snapshot = snapshot;
         this.partitions = partitions;
         this.limits = limits;
-payloads = new PayloadReader(snapshot, partitions);
+        payloads = new PayloadReader(snapshot, partitions);
     }
 
     /** Costs one point read per bucket, and one seek more if {@code throughOpId} is below the bucket's tail. */
@@ -59,7 +59,7 @@ payloads = new PayloadReader(snapshot, partitions);
     @Override
     public void close() {
         payloads.close();
-snapshot.close();
+        snapshot.close();
     }
 
     private Optional<BucketView> openView(String bucket, long throughOpId) {

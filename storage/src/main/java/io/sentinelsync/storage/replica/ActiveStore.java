@@ -1,6 +1,5 @@
 package io.sentinelsync.storage.replica;
 
-import io.sentinelsync.storage.engine.PartitionSets;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.sentinelsync.cluster.feed.FeedError;
@@ -15,6 +14,7 @@ import io.sentinelsync.storage.ReplicaStatistics;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.storage.engine.CompactionBounds;
+import io.sentinelsync.storage.engine.PartitionSets;
 import io.sentinelsync.storage.engine.PartitionState;
 import io.sentinelsync.storage.engine.StoreSnapshot;
 import io.sentinelsync.storage.placement.PartitionMap;

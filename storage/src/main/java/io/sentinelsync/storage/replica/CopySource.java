@@ -1,12 +1,12 @@
 package io.sentinelsync.storage.replica;
 
-import io.sentinelsync.storage.engine.PartitionSets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.storage.engine.PartitionExport;
+import io.sentinelsync.storage.engine.PartitionSets;
 import io.sentinelsync.storage.protocol.StorageMethods;
 import java.time.Duration;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.sentinelsync.storage.replica;
 
-import io.sentinelsync.storage.engine.PartitionSets;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterContext;
@@ -12,6 +11,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.NodeStatistics;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.BucketStore;
+import io.sentinelsync.storage.engine.PartitionSets;
 import io.sentinelsync.storage.placement.CopyInventory;
 import io.sentinelsync.storage.protocol.NodeCalls;
 import io.sentinelsync.storage.protocol.StorageMethods;

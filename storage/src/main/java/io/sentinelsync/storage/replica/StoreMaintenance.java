@@ -1,11 +1,11 @@
 package io.sentinelsync.storage.replica;
 
-import io.sentinelsync.storage.engine.PackCollector;
 import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.storage.StorageSettings;
 import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.storage.engine.CompactionBounds;
 import io.sentinelsync.storage.engine.Compactor;
+import io.sentinelsync.storage.engine.PackCollector;
 import io.sentinelsync.storage.engine.StateRecord;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +22,7 @@ final class StoreMaintenance {
     private static final long FLUSH_BYTES = 128 << 20;
 
     private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(3);
-private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
 
     private final ReplicaEnvironment environment;
     private final BucketStore store;
@@ -32,7 +32,7 @@ private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
     private final BackgroundTask flushTask;
     private final BackgroundTask compactionTask;
     private final BackgroundTask collectionTask;
-private final BackgroundTask scrubTask;
+    private final BackgroundTask scrubTask;
     private final BackgroundTask reclaimTask;
     private final Duration scrubInterval;
     private long unflushedBytes;
@@ -52,7 +52,7 @@ private final BackgroundTask scrubTask;
         flushTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         compactionTask = new BackgroundTask(environment.compactionExecutor, onFailure);
         collectionTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
-scrubTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
+        scrubTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         reclaimTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         // Jitter keeps the replicas that started together from reading their disks at the same time.
         scrubInterval = settings.scrubInterval()
@@ -94,8 +94,10 @@ scrubTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
             uncompactedOperationCount = 0;
             compactionTask.start(() -> compactor.compactBuckets(bounds, bucketCount));
         }
-        if (collectionTask.isDue(COLLECTION_INTERVAL)) { collectionTask.start(new PackCollector(store)::collectGarbage); }
-if (scrubTask.isDue(scrubInterval)) {
+        if (collectionTask.isDue(COLLECTION_INTERVAL)) {
+            collectionTask.start(new PackCollector(store)::collectGarbage);
+        }
+        if (scrubTask.isDue(scrubInterval)) {
             scrubTask.start(store::verifyChecksums);
         }
         // Rewriting all files pays off once a fifth of their content is dropped.

@@ -1,13 +1,12 @@
 package io.sentinelsync.storage.engine;
 
-import io.sentinelsync.core.BinaryReader;
-import java.util.concurrent.CancellationException;
-import io.sentinelsync.cluster.rocks.RocksCursor;
-import io.sentinelsync.cluster.rocks.RocksFamily;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.cluster.rocks.RocksCursor;
+import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksStore;
+import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.FeedEntry;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -91,7 +91,9 @@ class BucketStoreModelTest {
                 copyPartition(replicas.get(1), replica);
             } else if (choice < 305) {
                 compareRowListings();
-            } else if (choice < 310) { replica.collectPacks(); } else if (choice < 400) {
+            } else if (choice < 310) {
+                replica.collectPacks();
+            } else if (choice < 400) {
                 checkSummary(replica);
             } else {
                 advanceClient(replica);
@@ -219,23 +221,30 @@ class BucketStoreModelTest {
             totalRowCount += rowCount;
         }
         var collector = new PackCollector(replica.store);
-collector.regroupJournal();
-if (!collector.listExtents().isEmpty()) { collector.collectExtents(collector.listExtents(), () -> {}); }
-assertThat(BucketStoreTest.countKeys(database, Families.PAYLOADS) + countPackedPayloads(database)).isEqualTo(totalRowCount);
+        collector.regroupJournal();
+        if (!collector.listExtents().isEmpty()) {
+            collector.collectExtents(collector.listExtents(), () -> {});
+        }
+        assertThat(BucketStoreTest.countKeys(database, Families.PAYLOADS) + countPackedPayloads(database))
+                .isEqualTo(totalRowCount);
         assertThat(BucketStoreTest.countKeys(database, Families.HISTORY)).isZero();
     }
 
     private static int countPackedPayloads(RocksStore database) {
-int count = 0;
-for (RocksFamily family : Families.PACKS) {
-try (RocksCursor cursor = database.openCursor(family, new byte[1], null)) {
-for (; cursor.isValid(); cursor.next()) {
-for (var pack = new BinaryReader(Bytes.wrap(cursor.getValue())); pack.hasRemaining(); count++) { PackedPayload.readFrom(pack); }
-}}}
-return count;
-}
+        int count = 0;
+        for (RocksFamily family : Families.PACKS) {
+            try (RocksCursor cursor = database.openCursor(family, new byte[1], null)) {
+                for (; cursor.isValid(); cursor.next()) {
+                    for (var pack = new BinaryReader(Bytes.wrap(cursor.getValue())); pack.hasRemaining(); count++) {
+                        PackedPayload.readFrom(pack);
+                    }
+                }
+            }
+        }
+        return count;
+    }
 
-private long chooseRecentCheckpoint(int maxAge) {
+    private long chooseRecentCheckpoint(int maxAge) {
         return checkpoints.get(Math.max(0, checkpoints.size() - 1 - random.nextInt(maxAge)));
     }
 
@@ -276,20 +285,30 @@ private long chooseRecentCheckpoint(int maxAge) {
         }
 
         /** Reads and writes between the transactions of a collection, and sometimes abandons it there. */
-void collectPacks() {
-var collector = new PackCollector(store);
-collector.regroupJournal();
-List<Extent> extents = collector.listExtents();
-if (extents.isEmpty() || random.nextBoolean()) { collector.collectGarbage(); return; }
-try {
-collector.collectExtents(extents.subList(0, 1 + random.nextInt(extents.size())), () -> {
-writeEntry(); compactSomeBuckets(); compareRowListings();
-if (random.nextInt(4) == 0) { throw new CancellationException(); }
-});
-} catch (CancellationException e) { store.flush(); restart(); }
-}
+        void collectPacks() {
+            var collector = new PackCollector(store);
+            collector.regroupJournal();
+            List<Extent> extents = collector.listExtents();
+            if (extents.isEmpty() || random.nextBoolean()) {
+                collector.collectGarbage();
+                return;
+            }
+            try {
+                collector.collectExtents(extents.subList(0, 1 + random.nextInt(extents.size())), () -> {
+                    writeEntry();
+                    compactSomeBuckets();
+                    compareRowListings();
+                    if (random.nextInt(4) == 0) {
+                        throw new CancellationException();
+                    }
+                });
+            } catch (CancellationException e) {
+                store.flush();
+                restart();
+            }
+        }
 
-void compactSomeBuckets() {
+        void compactSomeBuckets() {
             long floorOpId = random.nextInt(20) == 0 ? chooseRecentCheckpoint(30) : 0;
             bounds = new CompactionBounds(
                     Math.max(bounds.horizonOpId(), chooseRecentCheckpoint(25)),

@@ -79,7 +79,7 @@ class BucketStoreTest {
                 .containsExactlyInAnyOrder(Operation.Kind.PUT, Operation.Kind.MOVE, Operation.Kind.PUT);
         store.flush();
         new PackCollector(store).collectGarbage();
-store.reclaimDiskSpace();
+        store.reclaimDiskSpace();
         assertThat(store.getDiskBytes() - store.getResumeDataBytes()).isLessThan(20_000);
         assertThat(store.getResumeDataBytes()).isLessThan(6 * 100_000);
     }

@@ -1,11 +1,9 @@
 package io.sentinelsync.storage.engine;
 
-import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.core.Bytes;
@@ -30,11 +28,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.rocksdb.CompactionOptionsUniversal;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionType;
 
 /**
  * Measures CPU, written bytes and disk of one stream's store under a snapshot and then skewed churn, with flushes and
@@ -56,7 +52,7 @@ public final class LayoutBenchmark {
 
     private long lastOpId = 1L << 40;
     private long logIndex;
-private boolean snapshotComplete;
+    private boolean snapshotComplete;
     private CompactionBounds bounds = CompactionBounds.NONE;
 
     private LayoutBenchmark(BucketStore store, int rowCount) {
@@ -113,8 +109,9 @@ private boolean snapshotComplete;
                     .toList());
         }
         store.flush();
-// A store packs nothing before the first checkpoint, so -Dunpacked=true measures one entry per payload.
-snapshotComplete = !Boolean.getBoolean("unpacked"); }
+        // A store packs nothing before the first checkpoint, so -Dunpacked=true measures one entry per payload.
+        snapshotComplete = !Boolean.getBoolean("unpacked");
+    }
 
     private void runChurn(int operationCount) {
         var compactor = new Compactor(store);
@@ -135,8 +132,10 @@ snapshotComplete = !Boolean.getBoolean("unpacked"); }
                 compactor.compactBuckets(bounds, Compactor.computeBucketBudget(5 * OPERATIONS_PER_BATCH));
                 compactionNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             }
-            if (batch % (3 * BATCHES_PER_SECOND) == 0) { new PackCollector(store).collectGarbage(); }
-if (batch % (15 * BATCHES_PER_SECOND) == 0) {
+            if (batch % (3 * BATCHES_PER_SECOND) == 0) {
+                new PackCollector(store).collectGarbage();
+            }
+            if (batch % (15 * BATCHES_PER_SECOND) == 0) {
                 store.flush();
                 diskRatios.accept((double) (store.getDiskBytes() - store.getResumeDataBytes()) / getLiveBytes());
             }
@@ -147,7 +146,10 @@ if (batch % (15 * BATCHES_PER_SECOND) == 0) {
                 diskRatios.getMax(),
                 (double) (store.getResumeDataBytes() - startResumeBytes) / operationCount,
                 compactionNanos / 1e3 / operationCount);
-System.out.println(Families.ALL.stream().map(family -> "  %s %d MB".formatted(family.name(), store.getDatabase().getDiskBytes(family) / 1_000_000)).collect(Collectors.joining()));
+        System.out.println(Families.ALL.stream()
+                .map(family -> "  %s %d MB"
+                        .formatted(family.name(), store.getDatabase().getDiskBytes(family) / 1_000_000))
+                .collect(Collectors.joining()));
     }
 
     /** Downloads each bucket in random order and checks the total size of the resulting rows. */
@@ -199,7 +201,12 @@ System.out.println(Families.ALL.stream().map(family -> "  %s %d MB".formatted(fa
         long checkpointId = ((lastOpId >> 16) + 12) << 16;
         logIndex++;
         store.applyEntry(new FeedEntry(
-                new StreamHead(new LogPosition(logIndex, 0), lastOpId, snapshotComplete ? checkpointId : 0, logIndex, StreamState.STREAMING),
+                new StreamHead(
+                        new LogPosition(logIndex, 0),
+                        lastOpId,
+                        snapshotComplete ? checkpointId : 0,
+                        logIndex,
+                        StreamState.STREAMING),
                 operations,
                 List.of()));
         lastOpId = checkpointId;
