@@ -137,7 +137,8 @@ public final class ReplicaVerifier {
         rows.entriesDiffering()
                 .values()
                 .forEach(pair -> reportRow(
-                        requireNonNull(pair.leftValue()), "differs between node=%s and node=%s".formatted(nodeId, referenceNodeId)));
+                        requireNonNull(pair.leftValue()),
+                        "differs between node=%s and node=%s".formatted(nodeId, referenceNodeId)));
         reportMissingRows(rows.entriesOnlyOnRight().values(), referenceNodeId, page, nodeId);
         reportMissingRows(rows.entriesOnlyOnLeft().values(), nodeId, reference, referenceNodeId);
         for (String bucket : Sets.union(

@@ -49,7 +49,6 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     private static final long POLL_MILLIS = 50;
 
     private final Source source;
-    private final Feeds feeds;
     private final StreamId streamId;
     private final SyncRules rules;
     private final DocumentEvaluator evaluator;
@@ -64,7 +63,6 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
 
     SourceComparison(Source source, Feeds feeds, StreamId streamId, SyncRules rules, RowLedger ledger) {
         this.source = source;
-        this.feeds = feeds;
         this.streamId = streamId;
         this.rules = rules;
         this.ledger = ledger;
@@ -75,7 +73,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         followedHead = feeds.readLatestHead(streamId).join();
         if (followedHead.state() != StreamState.STREAMING) {
             throw new ServiceException(
-                    VerifyError.VERIFICATION_NOT_POSSIBLE,
+                    VerificationError.VERIFICATION_NOT_POSSIBLE,
                     "streamId=%s is %s, so its rows are known to be stale. Remedy: wait until it is streaming, or compare only the replicas."
                             .formatted(streamId, followedHead.state()));
         }
@@ -180,7 +178,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
             }
         }
         throw new ServiceException(
-                VerifyError.VERIFICATION_NOT_POSSIBLE,
+                VerificationError.VERIFICATION_NOT_POSSIBLE,
                 "The verification of streamId=%s timed out after %d s waiting for %s.%s"
                         .formatted(streamId, WAIT_TIMEOUT.toSeconds(), description, lastFailure));
     }

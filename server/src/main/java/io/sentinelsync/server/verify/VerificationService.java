@@ -64,7 +64,7 @@ public final class VerificationService implements AutoCloseable {
     public synchronized VerificationReport startVerification(StreamRecord stream, boolean replicasOnly) {
         if (latest != null && latest.getReport().state() == VerificationReport.State.RUNNING) {
             throw new ServiceException(
-                    VerifyError.VERIFICATION_RUNNING,
+                    VerificationError.VERIFICATION_RUNNING,
                     "node=%s is verifying streamId=%s. Remedy: wait, or use another node."
                             .formatted(cluster.getNodeId(), latest.getReport().streamId()));
         }
@@ -83,7 +83,7 @@ public final class VerificationService implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
-        Uninterruptibles.awaitTerminationUninterruptibly(executor, Duration.ofSeconds(10));
+        if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, Duration.ofSeconds(10))) { LOG.warn("The running verification has not stopped after 10 s"); }
     }
 
     private void runVerification(StreamRecord stream, boolean replicasOnly, Findings findings) {
@@ -102,7 +102,7 @@ public final class VerificationService implements AutoCloseable {
         if (report.differenceCount() > 0) {
             cluster.getEventLog()
                     .recordEvent(
-                            VerifyError.VERIFICATION_FOUND_DIFFERENCES,
+                            VerificationError.VERIFICATION_FOUND_DIFFERENCES,
                             stream.id(),
                             "differenceCount=%d, first: %s"
                                     .formatted(

@@ -3,7 +3,7 @@ package io.sentinelsync.server.verify;
 import io.sentinelsync.core.ErrorCode;
 
 /** Failures and events of a verification. */
-public enum VerifyError implements ErrorCode {
+public enum VerificationError implements ErrorCode {
     /** The node already runs a verification. */
     VERIFICATION_RUNNING,
     /** The stream or the source did not reach a state in which they can be compared. */
