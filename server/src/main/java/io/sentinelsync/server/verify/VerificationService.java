@@ -83,7 +83,9 @@ public final class VerificationService implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
-        if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, Duration.ofSeconds(10))) { LOG.warn("The running verification has not stopped after 10 s"); }
+        if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, Duration.ofSeconds(10))) {
+            LOG.warn("The running verification has not stopped after 10 s");
+        }
     }
 
     private void runVerification(StreamRecord stream, boolean replicasOnly, Findings findings) {
