@@ -51,13 +51,18 @@ final class DemoCommand implements Callable<Integer> {
         Report report =
                 Benchmark.runWorkload(new BenchSettings(new WorkloadFile("demo", workload, Overrides.NONE), directory)
                         .setListener(new ConsoleListener(directory)));
-        System.out.println();
-        System.out.println(report.formatSummary());
-        return report.verdict() == Report.Verdict.FAILED
-                        || report.violationCount() > 0
-                        || !report.resnapshotProblems().isEmpty()
-                ? 1
-                : 0;
+        Report.Statistics latency = report.metrics().get("confirmation_ms");
+        if (latency == null
+                || report.verdict() == Report.Verdict.FAILED
+                || report.violationCount() > 0
+                || !report.resnapshotProblems().isEmpty()) {
+            System.out.println(report.formatSummary());
+            return 1;
+        }
+        System.out.printf(
+                "%n%d edits confirmed: median %.1f ms, slowest %.0f ms. Every checkpoint was checked against the source: 0 violations.%n",
+                latency.count(), latency.p50(), latency.max());
+        return 0;
     }
 
     private static void removeCluster(Path directory) {
