@@ -37,8 +37,8 @@ final class Conditions {
 
         if (condition instanceof Call call) {
             Operator operator = call.operator();
-            boolean mustSplit =
-                    containsJoin(call) || Sources.streamSources(call).distinct().count() > 1;
+            List<Integer> sources = Sources.streamSources(call).distinct().toList();
+            boolean mustSplit = containsJoin(call) || sources.size() > 1 || sources.contains(Sources.BUCKET);
             if (operator == (isNegated ? Operator.OR : Operator.AND)) {
                 return splitConjunction(call.arguments(), isNegated);
             } else if (mustSplit && operator == (isNegated ? Operator.AND : Operator.OR)) {

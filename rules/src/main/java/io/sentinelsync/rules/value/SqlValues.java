@@ -14,6 +14,8 @@ public final class SqlValues {
 
     private static final Pattern NONZERO_INTEGER_PREFIX = Pattern.compile("\\s*+[+-]?(0[xX]0*+[1-9a-fA-F]|0*+[1-9])");
 
+    private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
+
     private SqlValues() {}
 
     public static Long fromBoolean(boolean value) {
@@ -66,6 +68,8 @@ public final class SqlValues {
     }
 
     public static Bytes toBlob(Object value) {
-        return value instanceof Bytes blob ? blob : Bytes.fromUtf8(toText(value));
+        return value instanceof Bytes blob
+                ? blob
+                : Bytes.fromUtf8(UNPAIRED_SURROGATE.matcher(toText(value)).replaceAll("\uFFFD"));
     }
 }
