@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeededDataTest {
     private static final long ARCHIVE_COUNT = 4_000_000_000L;
@@ -86,6 +88,26 @@ class SeededDataTest {
                 .isEqualTo(ARCHIVE_COUNT);
         assertThat(ids).hasSize(2000).doesNotHaveDuplicates();
         assertThat(ids.stream().filter(id -> id < ARCHIVE_COUNT / 2).count()).isBetween(800L, 1200L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 2000})
+    void samplesOnlyTheInsertedDocumentsThatStillExist(int sampleSize) {
+        MongoCollection<BsonDocument> items = simulator.getCollection("items");
+        items.insertMany(IntStream.range(0, 10_000)
+                .mapToObj(id -> new BsonDocument("_id", new BsonInt32(id)))
+                .toList());
+        items.deleteMany(Filters.gte("_id", 6000));
+
+        List<Integer> ids = items.aggregate(List.of(Aggregates.sample(sampleSize)))
+                .map(item -> item.getInt32("_id").getValue())
+                .into(new ArrayList<>());
+
+        assertThat(ids)
+                .hasSize(sampleSize)
+                .doesNotHaveDuplicates()
+                .anyMatch(id -> id < 1000)
+                .anyMatch(id -> id >= 5000);
     }
 
     @Test

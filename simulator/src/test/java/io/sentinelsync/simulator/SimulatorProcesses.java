@@ -28,6 +28,7 @@ final class SimulatorProcesses implements AutoCloseable {
         this.directory = Files.createDirectories(directory);
         this.jvmOptions = jvmOptions;
         nodes = EmbeddedSimulator.allocateNodes(nodeCount);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         for (SimulatorConfig.Node node : nodes) {
             var config = new SimulatorConfig(
                     node.id(),

@@ -25,7 +25,7 @@ public final class DurableFiles {
         syncPath(directory);
     }
 
-    static void syncPath(Path path) throws IOException {
+    public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }

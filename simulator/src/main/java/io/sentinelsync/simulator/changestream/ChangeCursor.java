@@ -20,8 +20,6 @@ import io.sentinelsync.simulator.wire.Command;
 import io.sentinelsync.simulator.wire.CursorBatch;
 import io.sentinelsync.simulator.wire.ServerCursor;
 import io.sentinelsync.source.RawBson;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -50,7 +48,7 @@ public final class ChangeCursor implements ServerCursor {
     private final String stream;
     private final EventPipeline pipeline;
     private final ResumeTokens tokens = new ResumeTokens();
-    private final Deque<DecodedBatch> unreadBatches = new ArrayDeque<>();
+    private final BatchReader batchReader;
 
     /** The head and nonce at opening. */
     private final Position origin;
@@ -79,6 +77,7 @@ public final class ChangeCursor implements ServerCursor {
         this.view = view;
         this.tail = tail;
         this.documentLookup = documentLookup;
+        batchReader = new BatchReader(view, tail);
         stream = command.getStream();
         BsonDocument options = stages.get(0).argument().asDocument();
         checkOptions(options);
@@ -163,7 +162,7 @@ public final class ChangeCursor implements ServerCursor {
         boolean isSilent = pipeline.hasDatabaseScope() && rules.hasFault(Fault.SilentDatabaseScope.class);
         boolean looksUpDocuments = rules.hasFault(Fault.ReadTimePostImages.class);
         while (passedIndex < rules.head().commitIndex() && batch.hasCapacity(0)) {
-            DecodedBatch source = findNextBatch();
+            DecodedBatch source = batchReader.readBatch(passedIndex);
             if (source == null) {
                 break;
             }
@@ -207,16 +206,6 @@ public final class ChangeCursor implements ServerCursor {
         }
         batch.addDocument(tokens.encodeIdElement(commitIndex, getTokenOrigin(commitIndex)), document);
         return true;
-    }
-
-    private @Nullable DecodedBatch findNextBatch() {
-        while (!unreadBatches.isEmpty() && unreadBatches.getFirst().batch().lastIndex() <= passedIndex) {
-            unreadBatches.removeFirst();
-        }
-        if (unreadBatches.isEmpty()) {
-            unreadBatches.addAll(tail.readBatches(passedIndex));
-        }
-        return unreadBatches.peekFirst();
     }
 
     private Position getTokenOrigin(long commitIndex) {

@@ -5,10 +5,10 @@ import io.sentinelsync.simulator.replica.EventBatch;
 import io.sentinelsync.simulator.replica.PrimaryProtocol;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogResponse;
 import io.sentinelsync.simulator.replica.RecentBatches;
-import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the end of the primary's change log, once for all cursors of a node, while any is read. Thread-safe. */
 public final class EventTail {
@@ -45,18 +45,14 @@ public final class EventTail {
         return signal;
     }
 
-    /** Returns batches from the one that follows {@code afterIndex}, if any. Blocks if they are not cached. */
-    List<DecodedBatch> readBatches(long afterIndex) {
-        if (afterIndex >= receivedIndex) {
-            return List.of();
-        }
-        DecodedBatch cached = cache.findBatch(afterIndex + 1);
-        if (cached != null) {
-            return List.of(cached);
-        }
-        return view.readLog(PrimaryProtocol.READ_EVENTS, afterIndex).join().batches().stream()
-                .map(DecodedBatch::decodeBatch)
-                .toList();
+    /** Returns whether the tail has passed {@code commitIndex}, although it need not be cached. */
+    boolean hasReceived(long commitIndex) {
+        return commitIndex <= receivedIndex;
+    }
+
+    @Nullable
+    DecodedBatch findBatch(long commitIndex) {
+        return cache.findBatch(commitIndex);
     }
 
     private synchronized void pollEvents() {

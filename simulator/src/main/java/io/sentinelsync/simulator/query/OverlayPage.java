@@ -1,10 +1,13 @@
 package io.sentinelsync.simulator.query;
 
+import com.google.common.collect.Range;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.DocumentKey;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The stored changes of a collection in some key ranges. They take precedence over its seeded documents.
@@ -14,6 +17,16 @@ import java.util.List;
 public record OverlayPage(List<Entry> entries, DocumentKey endKey) {
     /** An empty {@code document} is deleted, or does not match the scan's filter. */
     public record Entry(DocumentKey key, Bytes document) {}
+
+    /** Reads page after page over all keys. */
+    public static void visitAllEntries(
+            Function<List<Range<DocumentKey>>, OverlayPage> pageReader, Consumer<Entry> visitor) {
+        for (DocumentKey startKey = DocumentKey.BEFORE_ALL; !startKey.equals(DocumentKey.AFTER_ALL); ) {
+            OverlayPage page = pageReader.apply(List.of(Range.closedOpen(startKey, DocumentKey.AFTER_ALL)));
+            page.entries().forEach(visitor);
+            startKey = page.endKey();
+        }
+    }
 
     public void writeTo(BinaryWriter writer) {
         writer.writeList(

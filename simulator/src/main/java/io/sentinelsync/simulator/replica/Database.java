@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Range;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.simulator.query.DocumentScan;
@@ -20,7 +19,6 @@ import io.sentinelsync.source.DocumentKey;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -100,13 +98,13 @@ final class Database {
             }
         }
         SeededDocuments seeded = seededByName.get(collection.seededName());
-        transaction.writeValue(
-                collection.id(),
-                key,
-                requireNonNullElse(next, Bytes.EMPTY),
-                seeded != null && seeded.getKeyRange().contains(key));
+        boolean isSeededKey = seeded != null && seeded.getKeyRange().contains(key);
+        transaction.writeValue(collection.id(), key, requireNonNullElse(next, Bytes.EMPTY), isSeededKey);
         if (previous == null || next == null) {
             transaction.addToCounter(Counters.ADDED_DOCUMENTS_PREFIX + collection.id(), next == null ? -1 : 1);
+            if (!isSeededKey && key.bytes().computeHash() % StoredCollection.SAMPLE_INTERVAL == 0) {
+                transaction.writeValue(collection.computeSampleIndexId(), key, Bytes.EMPTY, next != null);
+            }
         }
         if (next == null) {
             changeLog.appendChange(transaction, ChangeType.DELETE, namespace, requireNonNull(previous));
@@ -130,6 +128,7 @@ final class Database {
         StoredCollection collection = findCollection(namespace);
         if (collection != null) {
             transaction.deleteValues(collection.id());
+            transaction.deleteValues(collection.computeSampleIndexId());
             removeNamespace(namespace, ChangeType.DROP, BsonNull.VALUE);
         }
     }
@@ -170,19 +169,13 @@ final class Database {
                 .getState()
                 .collections()
                 .forEach((namespace, collection) -> namespacesById.put(collection.id(), namespace));
-        for (DocumentKey startKey = DocumentKey.BEFORE_ALL; !startKey.equals(DocumentKey.AFTER_ALL); ) {
-            OverlayPage page =
-                    transaction.readPage(getBackupId(), List.of(Range.closedOpen(startKey, DocumentKey.AFTER_ALL)));
-            for (OverlayPage.Entry saved : page.entries()) {
-                String namespace =
-                        namespacesById.get(new BinaryReader(saved.key().bytes()).readInt());
-                if (namespace != null) {
-                    restoreDocument(
-                            namespace, SourceStore.decodeDocumentKey(saved.key().bytes()), saved.document());
-                }
+        OverlayPage.visitAllEntries(ranges -> transaction.readPage(getBackupId(), ranges), saved -> {
+            String namespace = namespacesById.get(new BinaryReader(saved.key().bytes()).readInt());
+            if (namespace != null) {
+                restoreDocument(
+                        namespace, SourceStore.decodeDocumentKey(saved.key().bytes()), saved.document());
             }
-            startKey = page.endKey();
-        }
+        });
         changeLog.truncateAll(transaction);
     }
 

@@ -1,11 +1,13 @@
 package io.sentinelsync.simulator.replica;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.simulator.Fault;
 import io.sentinelsync.simulator.SourceBehavior;
 import io.sentinelsync.simulator.query.CommandException;
 import io.sentinelsync.simulator.query.Namespace;
 import io.sentinelsync.simulator.query.RawDocuments;
+import io.sentinelsync.simulator.query.ServerCode;
 import io.sentinelsync.simulator.query.Values;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
@@ -34,13 +36,16 @@ final class MutationExecutor {
         this.databaseName = databaseName;
     }
 
-    /** Rethrows a failure of the node, such as a disk error, which other voters would not repeat. */
-    static CommandException requireInputFailure(RuntimeException failure) {
+    /**
+     * Rethrows a failure of this node's database, which other voters would not repeat. Any other failure becomes the
+     * reply, because it would otherwise stop every voter, and again at every replay.
+     */
+    static CommandException translateFailure(RuntimeException failure) {
         CommandException inputFailure = CommandException.fromInputFailure(failure);
-        if (inputFailure == null) {
+        if (inputFailure == null && failure instanceof ServiceException) {
             throw failure;
         }
-        return inputFailure;
+        return inputFailure != null ? inputFailure : ServerCode.INTERNAL_ERROR.createError("%s", failure);
     }
 
     /** Returns the BSON reply. */
@@ -51,7 +56,7 @@ final class MutationExecutor {
         try {
             return RawDocuments.encodeDocument(computeReply(mutation).append("ok", new BsonDouble(1)));
         } catch (RuntimeException e) {
-            return RawDocuments.encodeDocument(requireInputFailure(e).toReply());
+            return RawDocuments.encodeDocument(translateFailure(e).toReply());
         }
     }
 

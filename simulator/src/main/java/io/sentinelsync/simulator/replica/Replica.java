@@ -149,7 +149,9 @@ public final class Replica implements AutoCloseable {
         OverlayPage page = stateMachine.getStore().readPage(request.collectionId(), request.ranges());
         StoredCollection collection =
                 stateMachine.getHead().state().collections().get(request.namespace());
-        if (collection == null || collection.id() != request.collectionId()) {
+        if (collection == null
+                || (collection.id() != request.collectionId()
+                        && collection.computeSampleIndexId() != request.collectionId())) {
             throw new ServiceException(
                     SimulatorError.SIMULATOR_COLLECTION_DROPPED,
                     "The collection %s was dropped or renamed during the scan.".formatted(request.namespace()));

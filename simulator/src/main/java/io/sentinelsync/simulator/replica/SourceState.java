@@ -34,7 +34,15 @@ public record SourceState(
     private static final int MAX_RECENT_FAULT_IDS = 256;
 
     /** A collection. Its {@code id} is positive, survives a rename and is never reused. */
-    public record StoredCollection(int id, @Nullable String seededName) {}
+    public record StoredCollection(int id, @Nullable String seededName) {
+        /** The sample index lists about one in this many of the keys that are not seeded. */
+        public static final int SAMPLE_INTERVAL = 32;
+
+        /** Returns the ID under which the sample index is stored, as keys with empty values. */
+        public int computeSampleIndexId() {
+            return id | (1 << 30);
+        }
+    }
 
     /** A fault with the state version, commit index and time at which it started. */
     public record InjectedFault(Fault fault, int version, long commitIndex, long startMillis) {

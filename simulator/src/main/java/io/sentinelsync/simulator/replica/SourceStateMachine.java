@@ -2,6 +2,7 @@ package io.sentinelsync.simulator.replica;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.sentinelsync.cluster.raft.DurableFiles;
 import io.sentinelsync.cluster.raft.LogStateMachine;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksStore;
@@ -11,7 +12,6 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.simulator.SimulatorConfig;
 import io.sentinelsync.simulator.query.SeededDocuments;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -175,9 +175,7 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
 
     private static void moveDurably(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel parent = FileChannel.open(target.resolveSibling("."))) {
-            parent.force(true);
-        }
+        DurableFiles.syncPath(target.resolveSibling("."));
     }
 
     private static LogHead createHead(Map<String, Long> counters, SourceState state) {

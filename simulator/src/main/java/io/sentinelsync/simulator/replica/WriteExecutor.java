@@ -61,7 +61,7 @@ final class WriteExecutor {
                     deleteDocuments(RawDocuments.decodeDocument(statement));
                 }
             } catch (RuntimeException e) {
-                writeErrors.add(MutationExecutor.requireInputFailure(e).toWriteError(statementIndex));
+                writeErrors.add(MutationExecutor.translateFailure(e).toWriteError(statementIndex));
             }
         }
         var reply = new BsonDocument("n", new BsonInt32(matchedCount));

@@ -1,7 +1,7 @@
 package io.sentinelsync.simulator.router;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Iterators;
+import com.google.common.collect.Range;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.simulator.primary.PrimaryClient;
@@ -11,6 +11,7 @@ import io.sentinelsync.simulator.query.DocumentScan;
 import io.sentinelsync.simulator.query.Filter;
 import io.sentinelsync.simulator.query.KeyBounds;
 import io.sentinelsync.simulator.query.Namespace;
+import io.sentinelsync.simulator.query.OverlayPage;
 import io.sentinelsync.simulator.query.SeededDocuments;
 import io.sentinelsync.simulator.query.ServerCode;
 import io.sentinelsync.simulator.replica.Counters;
@@ -19,6 +20,7 @@ import io.sentinelsync.simulator.replica.PrimaryProtocol;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.PageRequest;
 import io.sentinelsync.simulator.replica.SourceState.StoredCollection;
 import io.sentinelsync.source.DocumentKey;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -88,28 +90,29 @@ final class CollectionReader {
                 + (seeded == null ? 0 : seeded.getDocumentCount());
     }
 
-    /** Samples seeded documents by ordinal and the others by a scan. Deleted seeded documents shorten the result. */
+    /**
+     * Samples a large collection without a scan: seeded documents by ordinal, the others from the sample index. Deleted
+     * seeded documents shorten the result.
+     */
     Iterator<Bytes> sampleDocuments(int sampleSize) {
-        Filter unfiltered = Filter.parse(new BsonDocument());
-        if (seeded == null || seeded.getDocumentCount() <= 2L * sampleSize) {
-            return BlockingStages.sampleDocuments(scanRanges(unfiltered, KeyBounds.ALL_KEYS), sampleSize)
-                    .iterator();
-        }
         BlockingStages.checkBufferLimits("$sample", sampleSize, 0);
-        List<Bytes> inserted = BlockingStages.sampleDocuments(
-                scanRanges(unfiltered, KeyBounds.ALL_KEYS.difference(ImmutableRangeSet.of(seeded.getKeyRange()))),
-                sampleSize);
-        int insertedCount =
-                (int) Math.round((double) sampleSize * examinedCount / (examinedCount + seeded.getDocumentCount()));
-        Stream<DocumentKey> keys = ThreadLocalRandom.current()
-                .longs(0, seeded.getDocumentCount())
-                .distinct()
-                .limit(sampleSize - (long) insertedCount)
-                .mapToObj(SeededDocuments::createKey);
-        Iterator<Bytes> sample = Iterators.concat(
-                Iterators.limit(inserted.iterator(), insertedCount),
-                scanRanges(unfiltered, KeyBounds.createPoints(keys)));
-        return BlockingStages.sampleDocuments(sample, sampleSize).iterator();
+        List<DocumentKey> indexedKeys = readSampleIndex();
+        long seededCount = seeded == null ? 0 : seeded.getDocumentCount();
+        double insertedCount = (double) indexedKeys.size() * StoredCollection.SAMPLE_INTERVAL;
+        double sampledFraction = sampleSize / (insertedCount + seededCount);
+        ImmutableRangeSet<DocumentKey> ranges = KeyBounds.ALL_KEYS;
+        if (sampledFraction * StoredCollection.SAMPLE_INTERVAL < 1) {
+            Collections.shuffle(indexedKeys);
+            Stream<DocumentKey> insertedKeys = indexedKeys.stream().limit(Math.round(sampledFraction * insertedCount));
+            Stream<DocumentKey> seededKeys = Stream.generate(
+                            () -> ThreadLocalRandom.current().nextLong(seededCount))
+                    .distinct()
+                    .map(SeededDocuments::createKey);
+            ranges = KeyBounds.createPoints(
+                    Stream.concat(insertedKeys, seededKeys).limit(sampleSize));
+        }
+        return BlockingStages.sampleDocuments(scanRanges(Filter.parse(new BsonDocument()), ranges), sampleSize)
+                .iterator();
     }
 
     /** Restarts the time limit, and waits until the snapshot read limit admits the bytes of this batch. */
@@ -138,11 +141,23 @@ final class CollectionReader {
                 filter,
                 ranges,
                 seeded,
-                pageRanges -> primary.callPrimary(
-                                PrimaryProtocol.READ_PAGE,
-                                new PageRequest(entryIndex, namespace, collectionId, filter.getQuery(), pageRanges))
-                        .join(),
+                pageRanges -> readPage(collectionId, filter.getQuery(), pageRanges),
                 this::countDocument);
+    }
+
+    private List<DocumentKey> readSampleIndex() {
+        List<DocumentKey> keys = new ArrayList<>();
+        if (collection != null) {
+            int indexId = collection.computeSampleIndexId();
+            OverlayPage.visitAllEntries(
+                    ranges -> readPage(indexId, new BsonDocument(), ranges), entry -> keys.add(entry.key()));
+        }
+        return keys;
+    }
+
+    private OverlayPage readPage(int collectionId, BsonDocument query, List<Range<DocumentKey>> ranges) {
+        var request = new PageRequest(entryIndex, namespace, collectionId, query, ranges);
+        return primary.callPrimary(PrimaryProtocol.READ_PAGE, request).join();
     }
 
     private void countDocument(int sizeBytes) {
