@@ -82,7 +82,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         source = Suppliers.memoize(() -> new StreamSource(context, stream));
         executor = new ScheduledThreadPoolExecutor(1, NodeResources.createThreadFactory("stream-" + stream.id()));
         publisher = feedServer.addStream(
-                stream.id(), new LogFeedSource(() -> getState().head(), () -> Optional.ofNullable(log)));
+                stream.id(), new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log)));
     }
 
     AppliedState getState() {

@@ -1,10 +1,12 @@
 package io.sentinelsync.replicator.index;
 
+import com.google.common.collect.Maps;
 import io.sentinelsync.core.Bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of the index: the applied state plus the changes of uncommitted entries. Not thread-safe. */
@@ -14,6 +16,7 @@ public final class IndexOverlay {
 
     private final IndexReader appliedIndex;
     private final Map<Bytes, IndexChange> pendingChanges = new HashMap<>();
+    private Map<Bytes, Optional<Bytes>> prefetchedValues = Map.of();
 
     public IndexOverlay(IndexReader appliedIndex) {
         this.appliedIndex = appliedIndex;
@@ -21,7 +24,20 @@ public final class IndexOverlay {
 
     public @Nullable Bytes readValue(Bytes key) {
         IndexChange pending = pendingChanges.get(key);
-        return pending != null ? pending.value() : appliedIndex.readValue(key);
+        if (pending != null) {
+            return pending.value();
+        }
+        Optional<Bytes> prefetched = prefetchedValues.get(key);
+        return prefetched != null ? prefetched.orElse(null) : appliedIndex.readValue(key);
+    }
+
+    /** Reads the applied values of {@code keys} in one batch. They serve reads until changes are next released. */
+    public void prefetchValues(List<Bytes> keys) {
+        List<Optional<Bytes>> values = appliedIndex.readValues(keys);
+        prefetchedValues = Maps.newHashMapWithExpectedSize(keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            prefetchedValues.put(keys.get(index), values.get(index));
+        }
     }
 
     /** Reads a prefix of the document keys from {@code start} to {@code end}, limited by its applied entries. */
@@ -43,6 +59,7 @@ public final class IndexOverlay {
     /** Drops {@code changes}, which the applied state now includes. A later change with an equal value must stay. */
     @SuppressWarnings("ReferenceEquality")
     public void releaseChanges(List<IndexChange> changes) {
+        prefetchedValues = Map.of();
         for (IndexChange change : changes) {
             pendingChanges.computeIfPresent(change.key(), (key, latest) -> latest == change ? null : latest);
         }

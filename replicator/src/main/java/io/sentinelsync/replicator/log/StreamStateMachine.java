@@ -44,6 +44,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     private final long maxLogBytes;
     private final Executor flushExecutor;
     private final Owner owner;
+    private volatile StreamHead feedHead;
     private volatile AppliedState state;
     private volatile LogRetention retention;
     private long flushedIndex;
@@ -60,6 +61,12 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
         loadState();
     }
 
+    /** Returns the head of the last accepted entry, which the index may not include yet. */
+    public StreamHead getFeedHead() {
+        return feedHead;
+    }
+
+    /** Returns a state that the index includes. */
     public AppliedState getState() {
         return state;
     }
@@ -80,13 +87,15 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
         if (next == null) {
             return Bytes.EMPTY;
         }
+        // Feeds do not read the index, so a confirmation does not wait for its write.
+        feedHead = next.head();
+        owner.publishEntry(entry.toFeedEntry(next.head()));
         List<IndexChange> stateChanges = retention.recordEntry(logIndex, encoded.length())
                 ? List.of(next.toIndexChange(), retention.toIndexChange())
                 : List.of(next.toIndexChange());
         index.writeChanges(Iterables.concat(entry.indexChanges(), stateChanges));
         unflushedBytes += encoded.length();
         state = next;
-        owner.publishEntry(entry.toFeedEntry(next.head()));
         return ACCEPTED;
     }
 
@@ -152,6 +161,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
     private void loadState() {
         state = AppliedState.readFrom(index);
+        feedHead = state.head();
         retention = new LogRetention(maxLogBytes, index.readValue(IndexKeys.LOG_OFFSETS));
         flushedIndex = state.head().position().index();
         lastFlush = CompletableFuture.completedFuture(flushedIndex);

@@ -41,8 +41,11 @@ public final class StreamProtocol {
     /** With this many entries uncommitted, only size creates another, so a slow log gets fewer and larger entries. */
     private static final int MAX_PIPELINED_CHECKPOINTS = 3;
 
+    private static final int MIN_EVENTS_FOR_PREFETCH = 256;
+
     private final StreamEffects effects;
     private final long stallTimeoutNanos;
+    private final IndexOverlay index;
     private final Sequencer sequencer;
     private final LogWriter log;
     private final PositionTracker position;
@@ -73,7 +76,7 @@ public final class StreamProtocol {
         this.effects = effects;
         this.limits = limits;
         stallTimeoutNanos = settings.stallTimeout().toNanos();
-        var index = new IndexOverlay(appliedIndex);
+        index = new IndexOverlay(appliedIndex);
         sequencer = new Sequencer(ruleSet, applied.progress(), index);
         log = new LogWriter(applied.head().position().hash(), sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), nowNanos);
@@ -98,6 +101,12 @@ public final class StreamProtocol {
     }
 
     public void onEvents(long cursorId, List<StreamEvent> events, long nowNanos) {
+        if (events.size() >= MIN_EVENTS_FOR_PREFETCH) {
+            index.prefetchValues(events.stream()
+                    .filter(EvaluatedDocument.class::isInstance)
+                    .map(event -> ((EvaluatedDocument) event).indexKey())
+                    .toList());
+        }
         for (StreamEvent event : events) {
             if (!cursor.isCurrent(cursorId)) {
                 break;

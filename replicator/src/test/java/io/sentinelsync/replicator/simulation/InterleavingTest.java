@@ -183,6 +183,24 @@ class InterleavingTest extends ScenarioTestBase {
         assertThat(listNewOperations()).isEmpty();
     }
 
+    @Test
+    void removesDocumentWrittenJustBeforeUnreportedDropThatPrecedesSurvey() {
+        source.beforeSurvey = () -> {
+            if (stream.getProgress().state() == StreamState.RESNAPSHOTTING) {
+                source.beforeSurvey = () -> {};
+                source.holdsCursors = true;
+                source.overwriteCounter(counter -> counter + 1);
+                source.putDocument(ORDERS, 1, FIRST_OWNER, false);
+                source.moveCollection(ORDERS, null, false);
+                loop.scheduleTask(Duration.ofSeconds(1), () -> source.holdsCursors = false);
+            }
+        };
+
+        source.invalidateTokens();
+
+        assertResnapshotsOnce(SourceError.RESUME_TOKEN_REJECTED);
+    }
+
     /** Slows the scan so that keepalive entries log its progress before it ends. */
     private void awaitResnapshotProgress(int documentCount) {
         simulation.chunkDelay = Duration.ofMillis(500);

@@ -81,7 +81,7 @@ final class ModelSource {
                 throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The cursor was closed.");
             }
             List<ChangeEvent> events = new ArrayList<>();
-            while (nextIndex < log.size() && events.size() < maxCount) {
+            while (nextIndex < log.size() && events.size() < maxCount && !holdsCursors) {
                 Commit commit = checkRetained(log.get(nextIndex++));
                 if (commit.isSentinelWrite) {
                     events.add(new ChangeEvent.SentinelChange(issueToken(commit), commit.sentinel));
@@ -113,11 +113,13 @@ final class ModelSource {
     int outageCount;
     int maxRedeliveredEvents;
     boolean skipsOnResume;
+    boolean holdsCursors;
     int maxReadLagCommits;
 
     /** The state from which every scan is served, or null for a recent one. */
     Commit frozenReadState;
 
+    Runnable beforeSurvey = () -> {};
     Runnable beforeChunkRead = () -> {};
 
     ModelSource(EventLoop loop) {
@@ -198,6 +200,10 @@ final class ModelSource {
         closeCursors();
     }
 
+    boolean wasRestored() {
+        return lastSequence >= log.size();
+    }
+
     void invalidateTokens() {
         tokens.clear();
         closeCursors();
@@ -231,6 +237,7 @@ final class ModelSource {
     }
 
     CollectionSurvey surveyCollections(Set<String> knownNames) {
+        beforeSurvey.run();
         Commit state = selectReadState();
         List<CollectionInfo> collections = new ArrayList<>();
         List<PendingRange> ranges = new ArrayList<>();

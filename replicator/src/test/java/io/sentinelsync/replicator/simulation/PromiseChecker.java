@@ -36,7 +36,12 @@ final class PromiseChecker {
         }
     }
 
-    private record RowId(String bucket, String collection, String id) {}
+    private record RowId(String bucket, String collection, String id) {
+        static RowId fromOperation(Operation operation) {
+            RowKey key = RowKey.decode(operation.rowKey());
+            return new RowId(operation.bucket(), key.table(), key.id());
+        }
+    }
 
     /** A null {@code version} is a removal. */
     private record RowChange(RowId row, String version) {}
@@ -44,6 +49,7 @@ final class PromiseChecker {
     private final ModelSource source;
     private final int ownerMask;
     private final Deque<Operation> unpublishedOperations = new ArrayDeque<>();
+    private final Map<RowId, Long> loggedVersions = new HashMap<>();
     private final Map<RowId, String> publishedRows = new HashMap<>();
 
     /** The sentinel writes that fit each checkpoint, oldest first. After damage, several can have the same counter. */
@@ -94,6 +100,7 @@ final class PromiseChecker {
                     operation.opId() > previousId,
                     () -> "I5: opId=%d follows id=%d".formatted(operation.opId(), previousId));
             unpublishedOperations.add(operation);
+            checkVersionOrder(operation);
         }
         checkCondition(head.state() != StreamState.RETIRED, () -> "P4: an entry follows the seal");
         checkCondition(next.checkpointId() >= head.checkpointId(), () -> "P4: %s follows %s".formatted(next, head));
@@ -130,6 +137,18 @@ final class PromiseChecker {
         checkCondition(
                 Iterables.getLast(checkpoints.lastEntry().getValue()).sequence > sequence,
                 () -> "I9: recovery is confirmed by a checkpoint from before sequence=" + sequence);
+    }
+
+    /** Also holds during snapshots, where writes may be merged. Only a restore from backup brings a version back. */
+    private void checkVersionOrder(Operation operation) {
+        RowId row = RowId.fromOperation(operation);
+        if (operation.kind() == Operation.Kind.PUT && !isExempt(row) && !source.wasRestored()) {
+            long version = Long.parseLong(operation.data().toUtf8());
+            Long previous = loggedVersions.put(row, version);
+            checkCondition(
+                    previous == null || version > previous,
+                    () -> "P1: version=%d of %s follows version=%d".formatted(version, row, previous));
+        }
     }
 
     private void checkCheckpoint(long checkpointId) {
@@ -183,8 +202,7 @@ final class PromiseChecker {
         while (!unpublishedOperations.isEmpty()
                 && unpublishedOperations.getFirst().opId() <= checkpointId) {
             Operation operation = unpublishedOperations.removeFirst();
-            RowKey key = RowKey.decode(operation.rowKey());
-            var row = new RowId(operation.bucket(), key.table(), key.id());
+            RowId row = RowId.fromOperation(operation);
             String version =
                     operation.kind() == Operation.Kind.PUT ? operation.data().toUtf8() : null;
             publishedRows.compute(row, (unused, oldVersion) -> version);

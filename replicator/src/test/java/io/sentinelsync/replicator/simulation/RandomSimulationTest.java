@@ -11,7 +11,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reproduce a failure with {@code -Dsimulation.firstSeed=SEED -Dsimulation.seedCount=1}. */
 class RandomSimulationTest {
@@ -57,13 +56,6 @@ class RandomSimulationTest {
         assertThat(failure.orElseThrow().cause())
                 .isInstanceOf(PromiseChecker.Violation.class)
                 .hasMessageMatching(VIOLATED_PROMISES.get(defect));
-    }
-
-    /** These seeds write a key just before an unreported drop, and restore a backup while a chunk is held. */
-    @ParameterizedTest
-    @ValueSource(longs = {3241, 15102, 25774, 20935, 23573})
-    void keepsPromisesWithSeedThatFoundDefect(long seed) {
-        assertThat(runSeed(seed, Defect.NONE)).isEmpty();
     }
 
     @Test
