@@ -9,8 +9,8 @@ import io.sentinelsync.core.StreamId;
  * The state of a stream that a read observes (I8).
  *
  * @param logIndex a replica answers only once it has applied this log entry
- * @param throughOpId the read covers operations with an ID up to this value, published or not. All of them must be in
- *     entries up to {@code logIndex}
+ * @param throughOpId the read covers operations with an ID up to this value, published or not. It must not
+ *     exceed both the checkpoint and the last operation ID at {@code logIndex}
  */
 public record ReadPoint(StreamId streamId, long logIndex, long throughOpId) {
     public static ReadPoint atCheckpoint(StreamId streamId, StreamHead head) {

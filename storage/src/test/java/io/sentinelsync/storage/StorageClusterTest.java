@@ -263,6 +263,24 @@ class StorageClusterTest {
         return findings;
     }
 
+    @Test
+    void replicaRefusesReadPointThatItHasNotReached() {
+        startNodes("n1");
+        for (ReadPoint point : List.of(
+                new ReadPoint(StorageTestCluster.STREAM_ID, 1L << 40, 1),
+                new ReadPoint(StorageTestCluster.STREAM_ID, 1, 1L << 60))) {
+            assertThatThrownBy(() -> cluster.coordinator
+                            .getRpc()
+                            .call(
+                                    cluster.getRpc("n1").getAddress(),
+                                    StorageMethods.READ_SUMMARIES,
+                                    new ReadRequest<>(point, List.of("b0"), 0),
+                                    TIMEOUT)
+                            .join())
+                    .matches(failure -> ServiceException.hasCode(failure, StorageError.REPLICA_UNAVAILABLE));
+        }
+    }
+
     private void startNodes(String... names) {
         cluster.startNodes(names);
         waitForCopies();

@@ -145,7 +145,15 @@ final class ActiveStore {
     }
 
     /** Thread-safe. */
-    <R> R readSnapshot(BiFunction<StoreSnapshot, CompactionBounds, R> query) {
+    <R> R readSnapshot(long throughOpId, BiFunction<StoreSnapshot, CompactionBounds, R> query) {
+        // If the log lost a suffix that this store had applied, an index names other entries, but operation IDs repeat.
+        StreamHead head = store.getHead();
+        if (throughOpId > Math.max(head.checkpointId(), head.lastOpId())) {
+            throw new ServiceException(
+                    StorageError.REPLICA_UNAVAILABLE,
+                    "The replica of streamId=%s is at head=%s, below throughOpId=%d."
+                            .formatted(streamId, head, throughOpId));
+        }
         try (StoreSnapshot snapshot = store.openSnapshot()) {
             return query.apply(snapshot, maintenance.getBounds());
         }

@@ -100,7 +100,7 @@ public final class RequestHandlers implements AutoCloseable {
                     if (System.nanoTime() - startNanos > MAX_QUEUE_TIME.toNanos()) {
                         throw createOverloadError();
                     }
-                    return store.readSnapshot(query);
+                    return store.readSnapshot(point.throughOpId(), query);
                 })
                 .whenComplete((result, failure) -> {
                     pool.permits().release();

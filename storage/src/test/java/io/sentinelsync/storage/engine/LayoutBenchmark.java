@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.sentinelsync.cluster.rocks.RocksBatch;
+import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.core.Bytes;
@@ -24,9 +26,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.DoubleSummaryStatistics;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,7 +37,13 @@ import java.util.stream.Stream;
  * compaction at the proportions of peak load. Linux only. Arguments: directory,  rows, operations.
  */
 public final class LayoutBenchmark {
-    private static final int ROWS_PER_BUCKET = 40;
+    private static final int ROWS_PER_BUCKET = Integer.getInteger("rowsPerBucket", 40);
+    private static final int MEDIAN_ROW_BYTES = Integer.getInteger("medianRowBytes", 970);
+
+    /** The reference: one put per operation with default options, and no index, compaction or reads. */
+    private static final boolean PLAIN_PUTS = Boolean.getBoolean("plainPuts");
+
+    private static final int SUMMARY_COUNT = 300_000;
     private static final int OPERATIONS_PER_SECOND = 1800;
     private static final int OPERATIONS_PER_BATCH = 72;
     private static final int BATCHES_PER_SECOND = OPERATIONS_PER_SECOND / OPERATIONS_PER_BATCH;
@@ -71,7 +77,10 @@ public final class LayoutBenchmark {
             measurePhase("snapshot", benchmark.rowBytes.length, benchmark::loadRows);
             measurePhase("warm-up", operationCount / 3, () -> benchmark.runChurn(operationCount / 3));
             measurePhase("churn", operationCount, () -> benchmark.runChurn(operationCount));
-            measurePhase("download", benchmark.rowBytes.length, benchmark::downloadBuckets);
+            if (!PLAIN_PUTS) {
+                measurePhase("summary", SUMMARY_COUNT, benchmark::readSummaries);
+                measurePhase("download", benchmark.rowBytes.length, benchmark::downloadBuckets);
+            }
         } finally {
             RocksStore.deleteDirectory(directory);
         }
@@ -152,15 +161,30 @@ public final class LayoutBenchmark {
                 .collect(Collectors.joining()));
     }
 
-    /** Downloads each bucket in random order and checks the total size of the resulting rows. */
+    private void readSummaries() {
+        for (int count = 0; count < SUMMARY_COUNT; count++) {
+            try (StoreSnapshot snapshot = store.openSnapshot()) {
+                String bucket = formatBucket(random.nextInt(bucketCount));
+                checkState(
+                        snapshot.readSummaries(List.of(bucket), lastOpId)
+                                        .get(0)
+                                        .orElseThrow()
+                                        .lastOpId()
+                                > 0,
+                        "bucket=%s is empty",
+                        bucket);
+            }
+        }
+    }
+
+    /** Downloads each bucket in random order and checks the size of every resulting row. */
     private void downloadBuckets() {
         List<Integer> buckets =
                 new ArrayList<>(IntStream.range(0, bucketCount).boxed().toList());
         Collections.shuffle(buckets, random);
         long downloadedBytes = 0;
-        long liveBytes = 0;
+        int[] downloadedRowBytes = new int[rowBytes.length];
         for (int bucket : buckets) {
-            Map<Bytes, Integer> rows = new HashMap<>();
             BucketPage page = new BucketPage(formatBucket(bucket), List.of(), 0, Bytes.EMPTY, true);
             while (page.hasMore()) {
                 try (StoreSnapshot snapshot = store.openSnapshot()) {
@@ -169,14 +193,22 @@ public final class LayoutBenchmark {
                             .orElseThrow();
                 }
                 for (Operation operation : page.operations()) {
-                    downloadedBytes += operation.data().length();
-                    rows.put(operation.rowKey(), operation.data().length());
+                    if (operation.rowKey().length() > 0) {
+                        downloadedBytes += operation.data().length();
+                        downloadedRowBytes[
+                                Integer.parseInt(
+                                        RowKey.decode(operation.rowKey()).subkey())] = operation
+                                .data()
+                                .length();
+                    }
                 }
             }
-            liveBytes += rows.values().stream().mapToLong(Integer::longValue).sum();
         }
-        checkState(liveBytes == getLiveBytes(), "Downloaded liveBytes=%s, expected %s", liveBytes, getLiveBytes());
-        System.out.printf("  download/live %.2f%n", (double) downloadedBytes / liveBytes);
+        checkState(
+                Arrays.equals(downloadedRowBytes, rowBytes),
+                "row=%s differs",
+                Arrays.mismatch(downloadedRowBytes, rowBytes));
+        System.out.printf("  download/live %.2f%n", (double) downloadedBytes / getLiveBytes());
     }
 
     /** Buckets follow Zipf(0.6) and the rows of a bucket Zipf(1), both by their continuous approximation. */
@@ -187,17 +219,31 @@ public final class LayoutBenchmark {
     }
 
     private Operation createOperation(int row, boolean isRemove) {
-        rowBytes[row] = isRemove ? 0 : (int) (970 * Math.exp(0.5 * random.nextGaussian()));
+        rowBytes[row] = isRemove ? 0 : (int) (MEDIAN_ROW_BYTES * Math.exp(0.5 * random.nextGaussian()));
         return new Operation(
                 formatBucket(row / ROWS_PER_BUCKET),
                 ++lastOpId,
                 isRemove ? Operation.Kind.REMOVE : Operation.Kind.PUT,
                 random.nextInt(),
-                new RowKey("work_orders", "65f1c2aa" + Long.toHexString(row * 0x9E3779B97F4A7C15L), "").encode(),
+                new RowKey(
+                                "work_orders",
+                                "65f1c2aa" + Long.toHexString(row * 0x9E3779B97F4A7C15L),
+                                Integer.toString(row))
+                        .encode(),
                 Bytes.wrap(text, random.nextInt(text.length - rowBytes[row]), rowBytes[row]));
     }
 
     private void applyBatch(List<Operation> operations) {
+        if (PLAIN_PUTS) {
+            try (RocksBatch batch = store.getDatabase().createBatch()) {
+                operations.forEach(operation -> batch.put(
+                        RocksFamily.DEFAULT,
+                        new BucketKeys(operation.bucket()).getPayloadKey(operation.opId()),
+                        PayloadReader.encodeUnpacked(operation)));
+                batch.commit();
+            }
+            return;
+        }
         long checkpointId = ((lastOpId >> 16) + 12) << 16;
         logIndex++;
         store.applyEntry(new FeedEntry(
