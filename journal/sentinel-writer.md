@@ -22,3 +22,15 @@ writer retries it on another source server, because dropped acknowledgements wou
 
 **Bumps are spaced 3.6 ms apart**, 278 per second, so that jitter does not put 301 into one second at the source. A token bucket would save
 that wait only at low load; at 833 requests/s the writer is always busy.
+
+## Measured failover
+
+Three service nodes and three simulator nodes on one overloaded machine (load average 108 on 32 cores), nine checkpoint requests per second with a
+median of 31 to 52 ms. No request failed and no stream re-snapshotted.
+
+| Fault | Slowest checkpoint request |
+|---|---|
+| SIGSTOP of the writer for 5 s (two runs) | 409 and 456 ms |
+| The same while it also led the stream | 956 ms |
+| SIGKILL of the writer while it also led the stream | 398 ms |
+| SIGSTOP of each source node in turn for 5 s | 57, 1,072 and 725 ms |

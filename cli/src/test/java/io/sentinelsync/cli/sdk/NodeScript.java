@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 final class NodeScript implements AutoCloseable {
     static final Path EXAMPLE_DIRECTORY = Path.of(System.getProperty("project.root"), "examples", "field-ops");
     static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int LOG_TAIL_LENGTH = 4000;
 
     private final Path logFile;
     private final Process process;
@@ -74,8 +75,10 @@ final class NodeScript implements AutoCloseable {
 
     private IllegalStateException createFailure(String problem, Throwable cause) {
         try {
+            String log = Files.readString(logFile);
+            String logTail = log.substring(Math.max(0, log.length() - LOG_TAIL_LENGTH));
             return new IllegalStateException(
-                    "The script %s. %s:%n%s".formatted(problem, logFile, Files.readString(logFile)), cause);
+                    "The script %s. %s ends with:%n%s".formatted(problem, logFile, logTail), cause);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
