@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.raft.RaftError;
 import io.sentinelsync.cluster.raft.ReplicatedLog;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.IndexReader;
@@ -28,12 +29,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link StreamProtocol} for one term and performs its effects. This object's monitor serializes the calls, which
  * come from the fetch thread and from the stream's executor, never from an I/O thread.
  */
 public final class StreamLeader implements StreamEffects, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
+
     /** One input of the protocol. */
     public interface ProtocolCall {
         void applyTo(StreamProtocol protocol, long nowNanos);
@@ -51,6 +56,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private @Nullable ChangeFetcher fetcher;
     private long lastFetchNanos;
+    private boolean hasLoggedFailure;
     private volatile StreamHealth health = StreamHealth.INITIAL;
 
     /** Must be called on {@code executor}, which has one thread; the leader starts with its next task. */
@@ -225,10 +231,20 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
                     } else if (ServiceException.unwrapFailure(failure) instanceof Error error) {
                         throw error;
                     } else {
+                        logUnexpectedFailure(failure);
                         onFailure.accept(ServiceException.unwrapFailure(failure), nowNanos);
                     }
                 }),
                 executor);
+    }
+
+    /** Status shows the message of a failure that lasts; one without a code also needs its stack trace, once. */
+    private void logUnexpectedFailure(Throwable failure) {
+        if (!hasLoggedFailure && !(ServiceException.unwrapFailure(failure) instanceof ServiceException)) {
+            hasLoggedFailure = true;
+            LOGGER.error(
+                    "{}: A read for streamId={} failed and is repeated.", CoreError.INTERNAL_ERROR, streamId, failure);
+        }
     }
 
     private ResourceLimits updateShare() {

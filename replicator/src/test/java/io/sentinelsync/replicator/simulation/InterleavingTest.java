@@ -192,6 +192,7 @@ class InterleavingTest extends ScenarioTestBase {
                 source.overwriteCounter(counter -> counter + 1);
                 source.putDocument(ORDERS, 1, FIRST_OWNER, false);
                 source.moveCollection(ORDERS, null, false);
+                source.putDocument(ORDERS, 2, FIRST_OWNER, false);
                 loop.scheduleTask(Duration.ofSeconds(1), () -> source.holdsCursors = false);
             }
         };
