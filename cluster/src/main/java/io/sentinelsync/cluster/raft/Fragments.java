@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * entry's fragment count in the last record, and 0 in earlier fragments and in barriers, which are never applied.
  */
 final class Fragments {
-    static final int MAX_FRAGMENT_BYTES = 2_000_000;
+    /** Keeps requests below 1 MiB, above which Netty allocates and zeroes a direct buffer for each. */
+    static final int MAX_FRAGMENT_BYTES = 500_000;
 
     private Fragments() {}
 

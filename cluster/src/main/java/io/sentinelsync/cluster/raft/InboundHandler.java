@@ -8,13 +8,17 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
 
 /**
  * Passes other members' messages to Ratis and enforces the vote floor. Calls must be serialized: Ratis appends outside
@@ -108,6 +112,10 @@ final class InboundHandler {
                 && request.getCandidateTerm() > division.getInfo().getCurrentTerm()) {
             transport.cancelCalls();
         }
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+                && !division.getRaftConf().getCurrentPeers().isEmpty()) {
+            activateVoter(request.getServerRequest());
+        }
         // Ratis would ignore the vote of an empty member, which the floor makes safe, and would close a removed one.
         RequestVoteReplyProto reply = division.getRaftServer().requestVote(request).toBuilder()
                 .clearLastEntry()
@@ -117,6 +125,25 @@ final class InboundHandler {
             member.getElectionTimer().restartTimer();
         }
         return new RaftProtocol.VoteReply(group.isUnverified(), reply);
+    }
+
+    /**
+     * Ends Ratis's STARTING state, in which it refuses votes, with an empty heartbeat in the current term. Only a leader's
+     * message ends it otherwise, so a group that lost its leader while adding this member could never elect another.
+     */
+    private void activateVoter(RaftRpcRequestProto candidateRoute) throws IOException {
+        RaftPeerId leaderId = division.getInfo().getLeaderId();
+        division.getRaftServer()
+                .appendEntries(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(
+                                leaderId == null
+                                        ? candidateRoute
+                                        : candidateRoute.toBuilder()
+                                                .setRequestorId(leaderId.toByteString())
+                                                .build())
+                        .setLeaderTerm(division.getInfo().getCurrentTerm())
+                        .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                        .build());
     }
 
     private boolean canLead() {

@@ -10,7 +10,7 @@ final class LeaderWatchdog {
         NONE,
         /** The leader hears from no majority, although its heartbeats may still arrive. */
         STEP_DOWN,
-        /** The leader's disk is persistently behind a follower's, or no other node can call it. */
+        /** The leader's disk is persistently behind its followers', or no other node can call it. */
         HAND_OVER
     }
 
@@ -22,7 +22,7 @@ final class LeaderWatchdog {
     private int faultScore;
     private long previousFollowerIndex = -1;
 
-    /** {@code followerIndex} is the highest index that any follower has synced. */
+    /** {@code followerIndex} is the index that all responsive followers have synced, or -1. */
     Action recordSample(boolean hasQuorum, boolean reachable, long flushIndex, long followerIndex) {
         ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
         faultScore = !reachable || flushIndex < previousFollowerIndex

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /** The periodic work of a running member: heartbeats, leader health, state flushes and purging. */
 final class LogMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
-    private static final long QUORUM_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long QUORUM_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** The log that is kept for an absent member, so that a restart does not cost it a snapshot. */
     private static final long MAX_RETAINED_BYTES = 512L << 20;
@@ -34,7 +34,8 @@ final class LogMaintenance {
         }
         long flushIndex = division.getRaftLog().getFlushIndex();
         long lowestIndex = flushIndex;
-        long highestIndex = -1;
+        long slowestFollowerIndex = Long.MAX_VALUE;
+        boolean hasFastFollower = false;
         int voterCount = 1;
         int responsiveCount = 1;
         boolean reachable = false;
@@ -42,17 +43,21 @@ final class LogMaintenance {
             appender.onTick();
             lowestIndex = Math.min(lowestIndex, appender.getMatchIndex());
             if (division.getRaftConf().getPeer(appender.getFollowerId()) != null) {
-                highestIndex = Math.max(highestIndex, appender.getMatchIndex());
+
                 voterCount++;
                 if (appender.getSilenceNanos() < QUORUM_SILENCE_NANOS) {
                     responsiveCount++;
+                    slowestFollowerIndex = Math.min(slowestFollowerIndex, appender.getMatchIndex());
+                    hasFastFollower |= appender.isSyncFast();
                     reachable |= appender.reachesLeader();
                 }
             }
         }
         member.setReplicatedIndex(lowestIndex);
+        // When load saturates every disk, the leader is behind by chance and no follower would do better.
+        long followerIndex = hasFastFollower ? slowestFollowerIndex : -1;
         switch (watchdog.recordSample(
-                2 * responsiveCount > voterCount, reachable || voterCount == 1, flushIndex, highestIndex)) {
+                2 * responsiveCount > voterCount, reachable || voterCount == 1, flushIndex, followerIndex)) {
             case NONE -> {}
             case STEP_DOWN -> {
                 LOG.warn(
@@ -68,7 +73,7 @@ final class LogMaintenance {
                 LOG.warn(
                         "The leader of {} hands over: {}",
                         member.getGroup(),
-                        reachable ? "its disk is slower than a follower's" : "no follower's node can call it");
+                        reachable ? "its disk is slower than its followers'" : "no follower's node can call it");
                 member.getLeaderOperations().handOverLeadership();
             }
         }

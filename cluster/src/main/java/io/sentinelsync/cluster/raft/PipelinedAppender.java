@@ -42,7 +42,7 @@ final class PipelinedAppender extends LogAppenderBase {
         SNAPSHOTTING
     }
 
-    private static final int MAX_REQUEST_BYTES = 1 << 20;
+    private static final int MAX_REQUEST_BYTES = 400_000;
     private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int MAX_WINDOW_ENTRIES = 2048;
     private static final int MIN_BULK_BYTES = 256 << 10;
@@ -67,6 +67,7 @@ final class PipelinedAppender extends LogAppenderBase {
     private final InlineSerialExecutor executor;
     private volatile boolean running;
     private volatile boolean followerCanLead;
+    private volatile boolean syncFast;
     private volatile boolean followerReachesLeader = true;
     private volatile long lastTroubleNanos = System.nanoTime();
     private volatile long purgeHoldEndNanos = System.nanoTime();
@@ -130,6 +131,11 @@ final class PipelinedAppender extends LogAppenderBase {
     /** Returns whether calls from the follower's node reach this node, as calls from gateways must. */
     boolean reachesLeader() {
         return followerReachesLeader;
+    }
+
+    /** Returns whether the follower acknowledged its latest entries quickly. */
+    boolean isSyncFast() {
+        return syncFast;
     }
 
     long getSilenceNanos() {
@@ -333,6 +339,9 @@ final class PipelinedAppender extends LogAppenderBase {
                 .call(target.address(), method, request, durable ? APPEND_TIMEOUT : HEARTBEAT_TIMEOUT)
                 .whenComplete((reply, failure) -> {
                     AppendEntriesReplyProto accepted = recordReply(reply, sentNanos);
+                    if (durable) {
+                        syncFast = System.nanoTime() - sentNanos < SLOW_REPLY_NANOS;
+                    }
                     executor.execute(false, () -> {
                         if (requestGeneration == generation && isRunning()) {
                             onReply.accept(accepted);

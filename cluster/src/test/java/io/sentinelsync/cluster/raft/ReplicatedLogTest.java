@@ -94,10 +94,11 @@ class ReplicatedLogTest {
             TestGroup.Node founder = group.getNode(0);
             founder.state().purgeHold = 0;
             long heldIndex = group.commitEntries(12, 1_000_000);
+            long firstHeldEntryIndex = group.commitEntries(1, 1_000_000);
             group.commitEntries(12, 1_000_000);
             founder.state().purgeHold = heldIndex;
             await().atMost(TestGroup.TIMEOUT).until(() -> founder.log().getFirstIndex() > 1);
-            assertThat(founder.log().readEntry(heldIndex + 1)).isNotNull();
+            assertThat(founder.log().readEntry(firstHeldEntryIndex)).isNotNull();
             assertThatThrownBy(() -> founder.log().readEntry(1))
                     .matches(failure -> ServiceException.hasCode(failure, RaftError.LOG_PURGED));
 

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -99,6 +100,22 @@ class RestartTest {
             group.startNodes(1, 0);
             group.assertNoLeader();
             group.startNodes(2);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void electsLeaderAfterOutageThatLeftNewMemberWithJointConfiguration() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            group.commitEntries(1, 100);
+            group.startNodes(1);
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 1)));
+            group.stopNodes(0, 1);
+            // Removes the final configuration from the new member: its log entry, and its applied copy.
+            Path segment = group.listSegments(1).lastEntry().getValue();
+            overwriteBytes(segment, Files.size(segment) - 8);
+            Files.deleteIfExists(segment.resolveSibling("raft-meta.conf"));
+            group.startNodes(0, 1);
             group.awaitConvergence();
         }
     }
