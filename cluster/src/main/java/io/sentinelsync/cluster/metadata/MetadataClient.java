@@ -132,7 +132,7 @@ final class MetadataClient {
                         ClusterError.METADATA_UNAVAILABLE,
                         """
                 No metadata leader answers among %s. Running streams continue; new connections and cluster changes wait. \
-                Remedy: start a majority of the metadata voters, or all initial nodes of a new cluster.\
+                Remedy: start a majority of the metadata voters, or all founders of a new cluster.\
                 """.formatted(candidates),
                         ServiceException.unwrapFailure(cause));
     }

@@ -66,7 +66,7 @@ final class MetadataProtocol {
         if (copy.clusterId() != 0 && copy.clusterId() != leaderClusterId) {
             throw new ServiceException(ClusterError.CLUSTER_MISMATCH, """
                     The node's data belongs to clusterId=%x, but the leader has clusterId=%x. \
-                    Remedy: correct the node's initial nodes, or empty the data directory of whichever \
+                    Remedy: correct cluster.founders, or empty the data directory of whichever \
                     side does not belong to the intended cluster.\
                     """.formatted(copy.clusterId(), leaderClusterId));
         }
