@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FailoverIT {
-    private static final int NODE_COUNT = 15;
+    private static final int CLUSTER_SIZE = 15;
     private static final int WRITER_COUNT = 6;
 
     private final Set<Integer> acknowledgedIds = ConcurrentHashMap.newKeySet();
@@ -49,7 +49,7 @@ class FailoverIT {
     void losesAndRepeatsNothingWhenThePrimaryOfFifteenNodesIsKilledOrPaused(@TempDir Path directory) throws Exception {
         try (var cluster = new SimulatorProcesses(
                 directory,
-                NODE_COUNT,
+                CLUSTER_SIZE,
                 SourceBehavior.createDefault(),
                 BaseData.EMPTY,
                 List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"))) {
@@ -57,7 +57,7 @@ class FailoverIT {
             try (MongoClient client = MongoClients.create(
                             SimulatorConfig.formatUri(cluster.getNodes()) + "&socketTimeoutMS=2000");
                     MongoClient streamClient =
-                            SimulatorExtension.connectToNode(cluster.getNodes().get(NODE_COUNT - 1), "")) {
+                            SimulatorExtension.connectToNode(cluster.getNodes().get(CLUSTER_SIZE - 1), "")) {
                 MongoCollection<Document> items = client.getDatabase("app").getCollection("items");
                 BsonDocument firstToken =
                         RawChangeStream.openCluster(streamClient, "a", "").getBatchToken();

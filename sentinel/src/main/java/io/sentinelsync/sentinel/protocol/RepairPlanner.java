@@ -55,7 +55,8 @@ public final class RepairPlanner {
         return new UpdateEpoch(latest, latest.createSuccessor(usedEpoch, usedCounter));
     }
 
-    private static long adoptValue(long value) {
+    /** Returns an epoch or counter found in the source if a new epoch can start above it, otherwise 0. */
+public static long adoptValue(long value) {
         return value <= MAX_ADOPTED_VALUE ? value : 0;
     }
 }

@@ -1,5 +1,6 @@
 package io.sentinelsync.server.admin;
 
+import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -22,8 +23,7 @@ final class MetadataRestore {
         // The old cluster can have advanced the sentinel past the exported range.
         SentinelEpoch aboveOld =
                 SentinelDocument.parse(sentinelStore.readSentinel()) instanceof SentinelDocument sentinel
-                                && sentinel.counter() < CheckpointIds.MAX_COUNTER / 2
-                        ? oldEpoch.createSuccessor(sentinel.epoch(), sentinel.counter())
+                                ? oldEpoch.createSuccessor(RepairPlanner.adoptValue(sentinel.epoch()), RepairPlanner.adoptValue(sentinel.counter()))
                         : oldEpoch.createSuccessor(0, 0);
         List<String> restoredNames = new CopyOnWriteArrayList<>();
         metadata.update((current, changes) -> {

@@ -1,5 +1,6 @@
 package io.sentinelsync.server.status;
 
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.EvictingQueue;
@@ -64,6 +65,12 @@ public final class NodeReporter implements AutoCloseable {
                         ? gateway.inspectUser(userId)
                         : CompletableFuture.completedFuture(
                                 new UserInspection(context.getNodeId(), List.of(), List.of())));
+        context.getMeterRegistry()
+                .gauge(
+                        "sentinelsync.server.streams",
+                        context.getMetadata(),
+                        metadata ->
+                                metadata.getSnapshot().list(StreamRecord.TABLE).size());
         long intervalMillis = LoadSample.INTERVAL_SECONDS * 1000L;
         timer = rpc.getEventLoops()
                 .scheduleAtFixedRate(
