@@ -56,7 +56,7 @@ public final class RepairPlanner {
     }
 
     /** Returns an epoch or counter found in the source if a new epoch can start above it, otherwise 0. */
-public static long adoptValue(long value) {
+    public static long adoptValue(long value) {
         return value <= MAX_ADOPTED_VALUE ? value : 0;
     }
 }

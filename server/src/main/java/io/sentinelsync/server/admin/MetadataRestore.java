@@ -1,13 +1,12 @@
 package io.sentinelsync.server.admin;
 
-import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.source.SentinelStore;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,10 +20,11 @@ final class MetadataRestore {
         MetadataSnapshot backup = MetadataBackup.parseExport(export);
         SentinelEpoch oldEpoch = backup.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
         // The old cluster can have advanced the sentinel past the exported range.
-        SentinelEpoch aboveOld =
-                SentinelDocument.parse(sentinelStore.readSentinel()) instanceof SentinelDocument sentinel
-                                ? oldEpoch.createSuccessor(RepairPlanner.adoptValue(sentinel.epoch()), RepairPlanner.adoptValue(sentinel.counter()))
-                        : oldEpoch.createSuccessor(0, 0);
+        SentinelEpoch aboveOld = SentinelDocument.parse(sentinelStore.readSentinel())
+                        instanceof SentinelDocument sentinel
+                ? oldEpoch.createSuccessor(
+                        RepairPlanner.adoptValue(sentinel.epoch()), RepairPlanner.adoptValue(sentinel.counter()))
+                : oldEpoch.createSuccessor(0, 0);
         List<String> restoredNames = new CopyOnWriteArrayList<>();
         metadata.update((current, changes) -> {
                     restoredNames.clear();

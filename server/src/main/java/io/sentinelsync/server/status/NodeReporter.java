@@ -1,12 +1,12 @@
 package io.sentinelsync.server.status;
 
-import io.sentinelsync.cluster.metadata.StreamRecord;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.EvictingQueue;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.rpc.Lane;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcMethod;
