@@ -81,7 +81,7 @@ public final class ServiceControl {
     }
 
     private int countPredecessors(StreamView view) {
-        return view.getSpec().replaces() < 0
+        return view.getName().equals(view.getRuleSet())
                 ? 0
                 : 1 + countPredecessors(fleet.getView(view.getSpec().replaces()));
     }
@@ -90,6 +90,11 @@ public final class ServiceControl {
     public String deployStream(int stream) throws InterruptedException {
         long startMicros = EpochClock.getMicros();
         StreamView view = fleet.getView(stream);
+        if (countPredecessors(view) > 1) {
+            // A rule set runs two versions at most, so the previous migration ends first.
+            stopStreams(
+                    List.of(fleet.getView(view.getSpec().replaces()).getSpec().replaces()));
+        }
         String rules = RuleGenerator.generateRules(fleet, view);
         retryCommand(() -> deployments.put(
                 stream,

@@ -1,11 +1,14 @@
 package io.sentinelsync.bench.fleet;
 
+import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.Scope;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.Workload.CollectionSpec;
 import io.sentinelsync.bench.workload.Workload.StreamSpec;
 import io.sentinelsync.simulator.DocumentGenerator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The documents and fields that one stream replicates. */
 public final class StreamView {
@@ -22,11 +25,9 @@ public final class StreamView {
         this.index = index;
         this.workload = workload;
         StreamSpec spec = workload.streams().get(index);
-        StreamSpec firstVersion = spec;
-        while (firstVersion.replaces() >= 0) {
-            firstVersion = workload.streams().get(firstVersion.replaces());
-        }
-        this.ruleSet = firstVersion.name();
+        this.ruleSet = workload.streams()
+                .get(isMigrationCandidate(workload, index) ? findFirstVersion(workload, index) : index)
+                .name();
         this.regions = topology.getRegions(spec.selector().regions());
         this.sampleLimits = new int[workload.collections().size()];
         for (int collection : spec.collections()) {
@@ -37,6 +38,26 @@ public final class StreamView {
                                 spec.keepFractions().getOrDefault(collection, 1.0) * DocumentGenerator.SAMPLE_RANGE));
             }
         }
+    }
+
+    private static int findFirstVersion(Workload workload, int stream) {
+        int predecessor = workload.streams().get(stream).replaces();
+        return predecessor < 0 ? stream : findFirstVersion(workload, predecessor);
+    }
+
+    /**
+     * A rule set runs two versions at most. Of three or more, those that no cutover names serve nobody, so they become
+     * rule sets of their own, which causes the same load.
+     */
+    private static boolean isMigrationCandidate(Workload workload, int stream) {
+        int firstVersion = findFirstVersion(workload, stream);
+        long versionCount = IntStream.range(0, workload.streams().size())
+                .filter(other -> findFirstVersion(workload, other) == firstVersion)
+                .count();
+        return versionCount <= 2
+                || Stream.concat(workload.preload().stream(), workload.actions().stream())
+                        .anyMatch(action ->
+                                action.parameters() instanceof Action.Cutover cutover && cutover.toStream() == stream);
     }
 
     public int getIndex() {

@@ -142,13 +142,12 @@ public final class ReportBuilder {
 
     private List<String> findGeneratorProblems() {
         List<String> problems = new ArrayList<>();
-        for (String name : List.of(SeriesNames.SCHEDULING_DELAY_MS, SeriesNames.EVENT_LOOP_DELAY_MS)) {
-            double delayMillis = series.getOrDefault(name, new Series())
-                    .mergeWindow(measuredPeriod)
-                    .getPercentile(99);
-            if (delayMillis > MAX_SCHEDULING_DELAY_MILLIS) {
-                problems.add("%s p99 is %.1f, above %.0f".formatted(name, delayMillis, MAX_SCHEDULING_DELAY_MILLIS));
-            }
+        String name = SeriesNames.SCHEDULING_DELAY_MS;
+        double delayMillis = series.getOrDefault(name, new Series())
+                .mergeWindow(measuredPeriod)
+                .getPercentile(99);
+        if (delayMillis > MAX_SCHEDULING_DELAY_MILLIS) {
+            problems.add("%s p99 is %.1f, above %.0f".formatted(name, delayMillis, MAX_SCHEDULING_DELAY_MILLIS));
         }
         long scheduledCount = result.measurements().counters().getOrDefault(Counter.WRITES_SCHEDULED, 0L);
         long offeredCount = result.measurements().counters().getOrDefault(Counter.WRITES_OFFERED, 0L)

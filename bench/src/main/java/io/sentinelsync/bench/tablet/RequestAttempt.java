@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 /** One {@code GET /write-checkpoint2.json} on a keep-alive connection. Confined to the tablet's event loop. */
 final class RequestAttempt extends SimpleChannelInboundHandler<FullHttpResponse> {
     private static final int MAX_RESPONSE_BYTES = 64 * 1024;
-    private static final int MAX_IDLE_CHANNELS = 16;
+    private static final int MAX_IDLE_CHANNELS = 32;
 
     private final Tablet tablet;
     private final Route route;

@@ -135,6 +135,12 @@ final class ActionParser {
                 && streams.get(fromStream).replaces() != toStream) {
             throw entry.createError("one of from_stream and to_stream must replace the other");
         }
+        boolean isThirdVersion = streams.get(toStream).replaces() == fromStream
+                && streams.get(fromStream).replaces() >= 0;
+        if (isThirdVersion && streams.get(toStream).startAtSeconds().isEmpty()) {
+            throw entry.createError(
+                    "a rule set runs two versions at most, so to_stream needs a start_at_s after the previous cutover");
+        }
         return new Action.Cutover(
                 fromStream,
                 toStream,
