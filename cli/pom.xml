@@ -52,6 +52,13 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.sentinelsync</groupId>
+      <artifactId>sentinel-sync-gateway</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>

@@ -6,6 +6,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
+import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,9 +56,15 @@ final class InboundConnection extends FrameHandler {
                             writer -> method.responseCodec().encoder().accept(response, writer)));
                 })
                 .exceptionally(failure -> {
-                    sendFailure(channel, callId, ServiceException.from(failure));
+                    sendFailure(channel, callId, translateFailure(failure));
                     return null;
                 });
+    }
+
+    private static ServiceException translateFailure(Throwable failure) {
+        return ServiceException.unwrapFailure(failure) instanceof RejectedExecutionException
+                ? new ServiceException(RpcError.RPC_UNAVAILABLE, "The peer is stopping or has too many requests.")
+                : ServiceException.from(failure);
     }
 
     private static void sendFailure(Channel channel, long callId, ServiceException failure) {

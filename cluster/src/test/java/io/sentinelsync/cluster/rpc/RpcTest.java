@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,15 @@ class RpcTest {
                     .hasMessageContaining("size=3")
                     .matches(failure -> ServiceException.hasCode(failure, CoreError.INVALID_ARGUMENT));
         }
+    }
+
+    @Test
+    void reportsHandlerWithStoppedExecutorAsUnavailable() {
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        executor.shutdown();
+        server.register(ECHO, request -> CompletableFuture.supplyAsync(() -> request, executor));
+        assertThatThrownBy(() -> callEcho(client, Bytes.EMPTY))
+                .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE));
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.List;
@@ -144,6 +145,10 @@ public final class StreamProtocol {
 
     public void onSurveyFailed(long surveyId, Throwable failure, long nowNanos) {
         scanner.failSurvey(surveyId, failure, nowNanos);
+        if (ServiceException.hasCode(failure, SourceError.SOURCE_SHARDED)) {
+            // The open cursor no longer orders writes before the sentinel, so its checkpoints could be early.
+            cursor.recordFailure(failure, nowNanos);
+        }
     }
 
     public void onChunkRead(ChunkRequest request, EvaluatedChunk chunk, long nowNanos) {

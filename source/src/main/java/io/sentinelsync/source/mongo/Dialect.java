@@ -1,6 +1,5 @@
 package io.sentinelsync.source.mongo;
 
-import com.mongodb.MongoCommandException;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.Optional;
@@ -64,7 +63,7 @@ enum Dialect {
                     .getArray("shards", new BsonArray())
                     .size());
         } catch (SourceException e) {
-            if (e.getCause() instanceof MongoCommandException) {
+            if (DriverErrors.isRefusal(e)) {
                 return Optional.empty();
             }
             throw e;

@@ -33,6 +33,10 @@ final class DriverErrors {
     private static final Set<Integer> TOKEN_MALFORMED_CODES =
             Set.of(2, 9, TYPE_MISMATCH, 15, 40647, 40648, 40649, 50811);
 
+    /** Network failures, timeouts and state changes within the source, which say nothing about the command. */
+    private static final Set<Integer> TRANSIENT_CODES =
+            Set.of(6, 7, 50, 89, 91, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436);
+
     private static final int MAX_DETAIL_LENGTH = 600;
 
     private DriverErrors() {}
@@ -81,6 +85,12 @@ final class DriverErrors {
 
     static boolean hasServerCode(SourceException error, int code) {
         return error.getCause() instanceof MongoCommandException cause && cause.getErrorCode() == code;
+    }
+
+    /** Returns whether a server rejected the command for a reason that a retry would not remove. */
+    static boolean isRefusal(SourceException error) {
+        return error.getCause() instanceof MongoCommandException cause
+                && !TRANSIENT_CODES.contains(cause.getErrorCode());
     }
 
     static SourceException createClosedError(@Nullable Throwable cause) {

@@ -81,8 +81,9 @@ public final class MongoSource implements Source {
     public CollectionListing listCollections(CollectionFilter filter) {
         return runRead(catalogTimeout, session -> {
             Bytes sentinelDocument = SentinelCollection.readSentinel(session);
-            return new CollectionListing(
-                    sentinelDocument, createCatalog(session).listReplicatedCollections(filter));
+            // Streams poll this, so it also notices a source that gains a shard while their cursors stay open.
+            var catalog = new Catalog(session, clients.detectDialect(session));
+            return new CollectionListing(sentinelDocument, catalog.listReplicatedCollections(filter));
         });
     }
 
