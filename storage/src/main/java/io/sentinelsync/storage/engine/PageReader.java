@@ -44,7 +44,9 @@ final class PageReader {
 
         collectEntries(start.opId());
         collectSweptRemoves(removesAfterOpId);
-        skipSupersededEntries(start.opId() == 0);
+        // A client that reconnects still receives each recent write, as it would have on the connection that it lost.
+        boolean isBulkDownload = start.opId() == 0 || range.continuation().length() > 0;
+        skipSupersededEntries(isBulkDownload ? view.throughOpId() : bounds.horizonOpId(), start.opId() == 0);
         truncateEntries(maxBytes);
 
         List<Operation> operations = new ArrayList<>(entries.size() + 2);
@@ -120,17 +122,16 @@ final class PageReader {
         entries.sort(Comparator.comparingLong(IndexEntry::opId));
     }
 
-    /** Omits what a sweep could already have deleted, so that the download size does not depend on sweep frequency. */
-    private void skipSupersededEntries(boolean clientIsEmpty) {
-        long horizonOpId = bounds.horizonOpId();
+    /** Omits what operations up to {@code throughOpId} supersede, so that downloads do not grow between sweeps. */
+    private void skipSupersededEntries(long throughOpId, boolean clientIsEmpty) {
         var superseders = new Superseders();
         for (IndexEntry entry : entries) {
-            if (entry.opId() > head.sweptOpId && entry.opId() <= horizonOpId) {
+            if (entry.opId() > head.sweptOpId && entry.opId() <= throughOpId) {
                 superseders.addEntry(entry);
             }
         }
         entries.removeIf(entry ->
-                superseders.isSuperseded(entry) || (clientIsEmpty && entry.isRemove() && entry.opId() <= horizonOpId));
+                superseders.isSuperseded(entry) || (clientIsEmpty && entry.isRemove() && entry.opId() <= throughOpId));
     }
 
     private void truncateEntries(long maxBytes) {

@@ -85,6 +85,15 @@ class BucketStoreTest {
     }
 
     @Test
+    void newClientSkipsVersionsThatAreNotCompactedYet() {
+        IntStream.range(0, 50).forEach(update -> model.putRow(BUCKET, update % 2, 10));
+        model.removeRow(BUCKET, 0);
+        publishCheckpoint();
+
+        assertThat(syncClient(new ModelClient(BUCKET))).containsExactly(Operation.Kind.PUT, Operation.Kind.MOVE);
+    }
+
+    @Test
     void servesRowOfCheckpointThatAnUnpublishedOperationSupersedes() {
         model.putRow(BUCKET, 0, 10);
         model.putRow(BUCKET, 1, 10);

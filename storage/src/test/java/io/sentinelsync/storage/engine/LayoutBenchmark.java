@@ -40,6 +40,9 @@ public final class LayoutBenchmark {
     private static final int ROWS_PER_BUCKET = Integer.getInteger("rowsPerBucket", 40);
     private static final int MEDIAN_ROW_BYTES = Integer.getInteger("medianRowBytes", 970);
 
+    /** The share of buckets that churn writes to. */
+    private static final double HOT_SHARE = Integer.getInteger("hotPercent", 100) / 100.0;
+
     /** The reference: one put per operation with default options, and no index, compaction or reads. */
     private static final boolean PLAIN_PUTS = Boolean.getBoolean("plainPuts");
 
@@ -213,7 +216,7 @@ public final class LayoutBenchmark {
 
     /** Buckets follow Zipf(0.6) and the rows of a bucket Zipf(1), both by their continuous approximation. */
     private Operation createRandomOperation() {
-        int bucket = (int) (bucketCount * Math.pow(random.nextDouble(), 2.5));
+        int bucket = (int) (HOT_SHARE * bucketCount * Math.pow(random.nextDouble(), 2.5));
         int row = (int) Math.pow(ROWS_PER_BUCKET + 1, random.nextDouble()) - 1;
         return createOperation(bucket * ROWS_PER_BUCKET + row, random.nextInt(10) == 0);
     }
