@@ -13,6 +13,7 @@ import io.sentinelsync.core.StreamId;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ final class PartitionFeedClient implements PartitionFeed {
     private static final long BATCH_INTERVAL_MILLIS = 40;
 
     private static final long RETRY_DELAY_MILLIS = 100;
+    private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration READ_TIMEOUT = Duration.ofMillis(700);
 
     /** Keepalive commits an entry every second, so this many empty polls suggest a member that is cut off. */
@@ -40,6 +42,7 @@ final class PartitionFeedClient implements PartitionFeed {
     private final Set<Address> purgedMembers = new HashSet<>();
     private CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(true);
     private LogPosition position;
+    private long firstPurgeNanos;
     private int emptyPollCount;
 
     /** Recent timeouts. Each extends the next, so that a slow link can deliver a large batch. */
@@ -143,19 +146,38 @@ final class PartitionFeedClient implements PartitionFeed {
         if (ServiceException.hasCode(failure, FeedError.FEED_DIVERGED)) {
             previousBatch.whenComplete((unused, batchFailure) -> failFeed(failure));
         } else if (ServiceException.hasCode(failure, FeedError.FEED_PURGED) || !purgedMembers.isEmpty()) {
-            // Once one member has purged the position, copying the partitions beats waiting for an unreachable member.
-            purgedMembers.add(member);
-            locator.getMembers(streamId).stream()
-                    .filter(other -> !purgedMembers.contains(other))
-                    .findFirst()
-                    .ifPresentOrElse(
-                            this::readBatch,
-                            () -> previousBatch.whenComplete((unused, batchFailure) -> failFeed(new ServiceException(
-                                    FeedError.FEED_PURGED,
-                                    "No reachable member of streamId=%s has the entries after index=%d."
-                                            .formatted(streamId, position.index())))));
+            tryOtherMember(member, failure);
         } else {
             retryLater();
+        }
+    }
+
+    /**
+     * A member that was rebuilt from a snapshot lacks entries that the others retain. Reporting them as purged costs a
+     * copy of the partitions, or the whole stream if every replica does so, so a restarting member is waited for.
+     */
+    private void tryOtherMember(Address member, Throwable failure) {
+        if (purgedMembers.isEmpty()) {
+            firstPurgeNanos = System.nanoTime();
+        }
+        boolean isUnreachable = ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE)
+                || ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT);
+        if (ServiceException.hasCode(failure, FeedError.FEED_PURGED)
+                || position.equals(LogPosition.START)
+                || (isUnreachable && System.nanoTime() - firstPurgeNanos > MEMBER_RESTART_TIMEOUT.toNanos())) {
+            purgedMembers.add(member);
+        }
+        List<Address> candidates = locator.getMembers(streamId).stream()
+                .filter(other -> !purgedMembers.contains(other))
+                .toList();
+        if (candidates.isEmpty()) {
+            previousBatch.whenComplete((unused, batchFailure) -> failFeed(new ServiceException(
+                    FeedError.FEED_PURGED,
+                    "No reachable member of streamId=%s has the entries after index=%d."
+                            .formatted(streamId, position.index()))));
+        } else if (!isClosed) {
+            Address next = candidates.get((candidates.indexOf(member) + 1) % candidates.size());
+            eventLoop.schedule(() -> readBatch(next), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

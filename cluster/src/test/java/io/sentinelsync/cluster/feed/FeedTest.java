@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +118,18 @@ class FeedTest {
     }
 
     @Test
+    void waitsForRestartingMemberWhenAnotherHasPurgedThePosition() {
+        commitEntry(StreamState.STREAMING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+        members.get(0).firstIndex = 3;
+        members.get(1).remainingFailureCount.set(3);
+
+        subscribePartitionOf("x", new LogPosition(1, 1));
+
+        waitForEvents("x 2");
+    }
+
+    @Test
     void stopsPartitionFeedWhoseHashDiffers() {
         commitEntry(StreamState.STREAMING, "x");
         subscribePartitionOf("x", new LogPosition(1, 99));
@@ -187,6 +200,7 @@ class FeedTest {
         final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
         final List<FeedEntry> entries = new CopyOnWriteArrayList<>();
         final FeedPublisher publisher;
+        final AtomicInteger remainingFailureCount = new AtomicInteger();
         volatile long firstIndex = 1;
 
         FakeMember(String name) {
@@ -219,6 +233,9 @@ class FeedTest {
 
         @Override
         public List<FeedEntry> readEntries(LogPosition after, int maxBytes) {
+            if (remainingFailureCount.getAndDecrement() > 0) {
+                throw new ServiceException(FeedError.FEED_UNAVAILABLE, "The log is not open.");
+            }
             if (after.index() + 1 < firstIndex) {
                 throw new ServiceException(FeedError.FEED_PURGED, "firstIndex=" + firstIndex);
             }
