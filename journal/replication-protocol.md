@@ -36,12 +36,12 @@ The first 200 seeds passed. Of the first 40,000, eight failed.
 | 3 | A document was written, its collection was dropped and created again without events, and then the snapshot listed the collections. The chunk's low watermark preceded the write, so the key counted as touched and stayed | Reads wait for a barrier requested after the listing |
 | 3 | After the counter was lowered, two sentinel writes had one counter and the checker chose the wrong one | The checker keeps every write that fits |
 
-Of 60,000 seeds after these changes, one failed, and it is not fixed. An open cursor silently omitted three sentinel writes
+Of 60,000 seeds after these changes, one failed (seed 28320 at 7ae7bf2). An open cursor silently omitted three sentinel writes
 and the data between them, and then the counter was overwritten with exactly the value that the stream expected next. No
 consumer of the counter can see that; the writer's next bump notices the decrease and causes a re-snapshot, but one wrong
-checkpoint comes first. A second field that every bump decrements would expose any overwrite of the counter at once. It was
-not added, because no supported source is known to omit events from a cursor that has already delivered some. The
-simulation still draws both faults, so a long run can find the case again.
+checkpoint comes first. Every bump now also decrements a second field, `complement`, which exposes any overwrite of the
+counter in the event that makes it. What remains undetectable is such an omission followed by a restore of exactly the first
+omitted sentinel document; no supported source is known to omit events from a cursor that has already delivered some.
 
 ## Mutations of the production code
 

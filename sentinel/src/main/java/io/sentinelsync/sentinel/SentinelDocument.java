@@ -43,9 +43,13 @@ public record SentinelDocument(
                     "it has version=%s; this release reads version %s",
                     version,
                     FORMAT_VERSION);
+            long counter = readPositiveInteger(document, SentinelStore.COUNTER_FIELD);
+            long expectedCounter = -readInteger(document, SentinelStore.COMPLEMENT_FIELD);
+            checkArgument(
+                    counter == expectedCounter, "counter=%s was overwritten; expected %s", counter, expectedCounter);
             return new SentinelDocument(
                     epoch,
-                    readPositiveInteger(document, SentinelStore.COUNTER_FIELD),
+                    counter,
                     readInteger(document, "nonce"),
                     readList(document, "barriers", SentinelDocument::readBarrier),
                     readList(document, "requests", SentinelDocument::readRequest));
@@ -78,7 +82,8 @@ public record SentinelDocument(
     public BsonDocument toBsonDocument() {
         var document = new BsonDocument("_id", new BsonString(SentinelStore.DOCUMENT_ID))
                 .append(SentinelStore.EPOCH_FIELD, new BsonInt64(epoch))
-                .append(SentinelStore.COUNTER_FIELD, new BsonInt64(counter));
+                .append(SentinelStore.COUNTER_FIELD, new BsonInt64(counter))
+                .append(SentinelStore.COMPLEMENT_FIELD, new BsonInt64(-counter));
         document.putAll(encodeBumpFields(
                 nonce,
                 Stream.<Stamp>concat(barriers.stream(), requests.stream()).toList()));

@@ -15,6 +15,9 @@ public interface SentinelStore {
     String EPOCH_FIELD = "epoch";
     String COUNTER_FIELD = "counter";
 
+    /** Holds the negated counter, so that a foreign write to the counter is visible whatever value it sets. */
+    String COMPLEMENT_FIELD = "complement";
+
     /** Returns the sentinel as BSON, possibly stale, or null if it does not exist. */
     @Nullable
     Bytes readSentinel();

@@ -189,7 +189,7 @@ class InterleavingTest extends ScenarioTestBase {
             if (stream.getProgress().state() == StreamState.RESNAPSHOTTING) {
                 source.beforeSurvey = () -> {};
                 source.holdsCursors = true;
-                source.overwriteCounter(counter -> counter + 1);
+                source.repeatLastBump();
                 source.putDocument(ORDERS, 1, FIRST_OWNER, false);
                 source.moveCollection(ORDERS, null, false);
                 source.putDocument(ORDERS, 2, FIRST_OWNER, false);

@@ -11,6 +11,7 @@ import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -26,6 +27,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonInt32;
+import org.bson.BsonInt64;
 
 /** A source with opaque tokens, limited retention and lagging servers. It keeps every state for the checker. */
 final class ModelSource {
@@ -179,14 +181,16 @@ final class ModelSource {
         return commit;
     }
 
+    void repeatLastBump() {
+        var last = (SentinelDocument) SentinelDocument.parse(getLastCommit().sentinel);
+        writeSentinel(
+                new SentinelDocument(last.epoch(), last.counter() + 1, last.nonce(), last.barriers(), last.requests()));
+    }
+
     void overwriteCounter(LongUnaryOperator change) {
         if (SentinelDocument.parse(getLastCommit().sentinel) instanceof SentinelDocument current) {
-            writeSentinel(new SentinelDocument(
-                    current.epoch(),
-                    change.applyAsLong(current.counter()),
-                    current.nonce(),
-                    current.barriers(),
-                    current.requests()));
+            writeSentinel(RawBson.encodeDocument(
+                    current.toBsonDocument().append("counter", new BsonInt64(change.applyAsLong(current.counter())))));
         }
     }
 

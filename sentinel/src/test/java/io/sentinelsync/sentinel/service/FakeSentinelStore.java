@@ -64,7 +64,9 @@ final class FakeSentinelStore implements SentinelStore {
                     || current.counter() >= ceiling) {
                 return OptionalLong.empty();
             }
-            BsonDocument next = current.toBsonDocument().append(COUNTER_FIELD, new BsonInt64(current.counter() + 1));
+            BsonDocument next = current.toBsonDocument()
+                    .append(COUNTER_FIELD, new BsonInt64(current.counter() + 1))
+                    .append(COMPLEMENT_FIELD, new BsonInt64(-current.counter() - 1));
             next.putAll(fields);
             database.writeSentinel(next);
             afterBump.run();

@@ -52,8 +52,9 @@ final class SentinelCollection {
                 .append(
                         SentinelStore.COUNTER_FIELD,
                         new BsonDocument("$gte", new BsonInt64(minCounter)).append("$lt", new BsonInt64(ceiling)));
-        BsonDocument update = new BsonDocument("$inc", new BsonDocument(SentinelStore.COUNTER_FIELD, new BsonInt64(1)))
-                .append("$set", fields);
+        BsonDocument increments = new BsonDocument(SentinelStore.COUNTER_FIELD, new BsonInt64(1))
+                .append(SentinelStore.COMPLEMENT_FIELD, new BsonInt64(-1));
+        BsonDocument update = new BsonDocument("$inc", increments).append("$set", fields);
         try (PinnedSession session = openSession()) {
             BsonDocument written = modifySentinel(session, query, update);
             // A query also matches an array that contains the epoch, and $inc keeps a fraction.
