@@ -59,3 +59,4 @@ edits:
 pass_criteria:
   limits:
   - {metric: sentinel_writes_per_s, statistic: mean, at_most: 300, windows_s: [[60, 120]]}
+scale_down: {factor: 1, service: {nodes: 3, cores_per_node: 2, memory_gib_per_node: 4}, source_cores: 8, generator_cores: 8}

@@ -28,3 +28,4 @@ edits:
 pass_criteria:
   limits:
   - {metric: full_downloads, statistic: total, at_most: 0}
+scale_down: {factor: 1, service: {nodes: 3, cores_per_node: 2, memory_gib_per_node: 4}, source_cores: 8, generator_cores: 8}
