@@ -112,9 +112,11 @@ public final class GatewayService implements AutoCloseable {
                 settings.limits());
         isolationDetector = new IsolationDetector(cluster.getMetadata()::readLatest);
         var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
+        // A tablet that connected before this would be told that its rule set does not exist.
+        applyMetadata(cluster.getMetadata().getSnapshot());
         serverChannel = Transports.bindServer(threads.eventLoops, settings.listen(), initializer::initializeChannel);
         address = new Address(settings.listen().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
-        applyMetadata(cluster.getMetadata().getSnapshot());
+
         subscription = cluster.getMetadata().subscribe(this::applyMetadata);
         ticker = threads.eventLoops.scheduleWithFixedDelay(
                 this::tick, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);

@@ -1,5 +1,6 @@
 package io.sentinelsync.cli.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -82,6 +83,9 @@ final class RecordingTablet implements AutoCloseable {
                 HttpResponse<InputStream> response = client.send(request, HttpResponse.BodyHandlers.ofInputStream());
                 body = response.body();
                 try (var input = new BufferedInputStream(body)) {
+                    assertThat(response.statusCode())
+                            .as("status of the sync stream")
+                            .isIn(200, 503);
                     if (response.statusCode() == 200 && !thread.isShutdown()) {
                         readLines(input);
                     }

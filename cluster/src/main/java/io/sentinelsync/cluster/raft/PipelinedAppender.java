@@ -229,7 +229,7 @@ final class PipelinedAppender extends LogAppenderBase {
         EntryId previous = member.findEntryId(nextIndex - 1);
         if (previous != null) {
             sendInWindow(RaftProtocol.APPEND, previous, List.of(), 0);
-        } else if (getServer().getInfo().isLeaderReady()) {
+        } else {
             sendSnapshot();
         }
     }

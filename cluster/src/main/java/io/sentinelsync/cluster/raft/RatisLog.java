@@ -170,6 +170,12 @@ final class RatisLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isCaughtUp() {
+        RatisMember member = lifecycle.getMember();
+        return member != null && member.isRunning() && member.isCaughtUp();
+    }
+
+    @Override
     public boolean isLost() {
         return lost;
     }

@@ -45,16 +45,19 @@ final class StateMachineAdapter extends BaseStateMachine {
     private volatile long appliedIndex;
     private long stateIndex;
     private EntryId lastCompleteEntry;
-    private LogEntryProto configuration = LogEntryProto.getDefaultInstance();
+    private LogEntryProto configuration;
     private boolean detached;
 
-    StateMachineAdapter(RatisMember member, GroupContext group, EntryId appliedEntry, long stateIndex) {
+    StateMachineAdapter(RatisMember member, GroupContext group, EntryId appliedEntry, long stateIndex)
+            throws IOException {
         this.member = member;
         this.group = group;
         this.stateMachine = group.getStateMachine();
         this.stateIndex = stateIndex;
         appliedIndex = appliedEntry.index();
         lastCompleteEntry = appliedEntry;
+        // The stored configuration is committed, so it is valid for a snapshot even if it follows appliedEntry.
+        configuration = group.getDirectory().readConfiguration().orElse(LogEntryProto.getDefaultInstance());
         startSnapshot = appliedEntry.equals(EntryId.NONE)
                 ? null
                 : new FileListSnapshotInfo(List.of(), appliedEntry.toTermIndex());
@@ -99,10 +102,10 @@ final class StateMachineAdapter extends BaseStateMachine {
         return detached ? 0 : Math.min(stateMachine.flush(), stateIndex);
     }
 
-    /** Precondition: this member is a ready leader, so it has applied a configuration entry. */
+    /** Works before the leader is ready, because its first entry cannot commit while a majority needs a snapshot. */
     synchronized Snapshot writeSnapshot(Path directory) throws IOException {
-        if (detached) {
-            throw new IOException("The log is closed");
+        if (detached || !configuration.hasConfigurationEntry()) {
+            throw new IOException("The log is closed or has applied no configuration");
         }
         try {
             stateMachine.writeSnapshot(directory);

@@ -73,6 +73,22 @@ class RestartTest {
     }
 
     @Test
+    void restartedMemberRestoresTwoWipedOnesBySnapshot() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.commitEntries(12, 1_000_000);
+            group.awaitConvergence();
+            await().atMost(TestGroup.TIMEOUT).until(() -> group.getNode(2).log().getFirstIndex() > 1);
+            group.stopNodes(0, 1, 2);
+            group.wipeDisk(0);
+            group.wipeDisk(1);
+
+            group.startNodes(0, 1, 2);
+            group.awaitConvergence();
+            assertThat(group.getNode(0).state().installCount).hasPositiveValue();
+        }
+    }
+
+    @Test
     void wipedSoleFounderRejoinsGroupThatHasGrown() throws IOException {
         try (var group = new TestGroup(directory, 1)) {
             group.startNodes(1, 2);

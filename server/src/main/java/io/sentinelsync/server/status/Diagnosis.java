@@ -19,6 +19,12 @@ final class Diagnosis {
         List<String> problems = new ArrayList<>();
         streams.forEach(stream -> problems.addAll(listStreamProblems(stream)));
         problems.addAll(listNodeProblems(nodes));
+        for (NodeView node : nodes) {
+            if (node.report() != null && node.report().recoveringLogCount() > 0) {
+                problems.add("Node %s is catching up on %d logs. Stop no other node until it has finished."
+                        .formatted(node.id(), node.report().recoveringLogCount()));
+            }
+        }
         if (storage.underReplicatedPartitionCount() > 0) {
             problems.add("%d storage partitions have too few reachable copies."
                     .formatted(storage.underReplicatedPartitionCount()));

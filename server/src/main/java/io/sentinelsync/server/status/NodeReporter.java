@@ -6,7 +6,12 @@ import com.google.common.collect.EvictingQueue;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.GroupPlacement;
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.raft.ReplicatedLog;
 import io.sentinelsync.cluster.rpc.Lane;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcMethod;
@@ -96,7 +101,24 @@ public final class NodeReporter implements AutoCloseable {
                 ManagementFactory.getRuntimeMXBean().getUptime() / 1000,
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(),
                 dataDirectory.toFile().getUsableSpace(),
+                countRecoveringLogs(),
                 gateway == null ? null : gateway.getStatistics());
+    }
+
+    private int countRecoveringLogs() {
+        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        Map<Long, GroupPlacement> placements = new HashMap<>();
+        metadata.get(MetadataPlacement.KEY)
+                .ifPresent(placement -> placements.put(MetadataPlacement.GROUP_ID, placement));
+        metadata.list(StreamPlacement.TABLE)
+                .forEach(placement -> placements.put(placement.streamId().value(), placement));
+        return (int) placements.entrySet().stream()
+                .filter(group -> group.getValue().hasMember(context.getNodeId()))
+                .filter(group -> context.getRaftHost()
+                        .findLog(group.getKey())
+                        .filter(ReplicatedLog::isCaughtUp)
+                        .isEmpty())
+                .count();
     }
 
     private synchronized LoadHistory getHistory(int count) {

@@ -2,32 +2,57 @@ package io.sentinelsync.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
 import io.sentinelsync.core.NodeId;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Emulates a full disk with a file size limit, which needs no privileges and also makes writes short, then fail. */
-class FullDiskIT extends FaultClusterFixture {
+class DiskFaultIT extends FaultClusterFixture {
     /** Leaves room for the node's text log. */
     private static final int MAX_FILE_BYTES = 256 << 10;
 
     private final Random random = new Random(1);
 
-    FullDiskIT() {
+    DiskFaultIT() {
         super(3);
     }
 
+    @Test
+    void survivesSecondFailureAsSoonAsStatusShowsThatWipedNodeHasRecovered() throws IOException {
+        NodeId wipedNode = listNodes().get(0);
+        cluster.killNode(wipedNode);
+        MoreFiles.deleteRecursively(cluster.getDataDirectory(wipedNode));
+        startNodes(List.of(wipedNode));
+        JsonNode status = cluster.getAdmin()
+                .waitForStatus(TIMEOUT, current -> current.path("problems").isEmpty());
+        assertThat(status.findValuesAsText("recoveringLogCount")).containsExactly("0", "0", "0");
+
+        var leader = new NodeId(status.at("/streams/0/leader").asText());
+        cluster.killNode(leader);
+        try (RecordingTablet newTablet = connectTablet()) {
+            newTablet.waitForCheckpoint(0);
+            confirmEdit();
+        }
+        startNodes(List.of(leader));
+    }
+
+    /** Emulates a full disk with a file size limit, which needs no privileges and also makes writes short, then fail. */
     @ParameterizedTest(name = "affectsAllNodes={0}")
     @ValueSource(booleans = {false, true})
     void stopsWithRemedyAndResumesWithoutLossOnceSpaceIsFreed(boolean affectsAllNodes) throws Exception {
+        cluster.getAdmin()
+                .waitForStatus(TIMEOUT, status -> status.path("problems").isEmpty());
         Checkpoint initial = confirmEdit();
         List<NodeId> nodeIds = affectsAllNodes
                 ? listNodes()
