@@ -9,6 +9,10 @@
   <artifactId>sentinel-sync-simulator</artifactId>
   <dependencies>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.sentinelsync</groupId>
       <artifactId>sentinel-sync-core</artifactId>
       <version>${project.version}</version>

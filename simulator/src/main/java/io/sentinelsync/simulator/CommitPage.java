@@ -1,5 +1,6 @@
 package io.sentinelsync.simulator;
 
+import com.github.luben.zstd.Zstd;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import java.util.ArrayList;
@@ -13,8 +14,15 @@ import java.util.List;
 public record CommitPage(List<CommitRecord> records, boolean complete) {
     public static final int FORMAT_VERSION = 1;
 
-    /** Decodes a page, which starts at a batch boundary, and keeps the records after {@code afterIndex}. */
-    static CommitPage decodePage(Bytes encoded, long afterIndex) {
+    /** Compresses an encoded page, because every generator process reads all commits. */
+    public static Bytes compressPage(Bytes encoded) {
+        return Bytes.wrap(Zstd.compress(encoded.toArray(), 1));
+    }
+
+    /** Decodes a compressed page, which starts at a batch boundary, and keeps the records after {@code afterIndex}. */
+    static CommitPage decodePage(Bytes compressed, long afterIndex) {
+        byte[] frame = compressed.toArray();
+        Bytes encoded = Bytes.wrap(Zstd.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame))));
         var reader = new BinaryReader(encoded).checkVersion("commit page", FORMAT_VERSION);
         boolean isComplete = reader.readBoolean();
         List<CommitRecord> records = new ArrayList<>();

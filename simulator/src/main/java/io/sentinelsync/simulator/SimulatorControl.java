@@ -31,6 +31,7 @@ public final class SimulatorControl {
 
     public SimulatorControl(List<SimulatorConfig.Node> nodes) {
         this.nodes = List.copyOf(nodes);
+        preferredNodeIndex = ThreadLocalRandom.current().nextInt(Short.MAX_VALUE);
     }
 
     /** Waits until every node accepts drivers and reaches the primary. */

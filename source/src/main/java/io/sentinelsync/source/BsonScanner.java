@@ -95,7 +95,7 @@ public final class BsonScanner {
         return new BsonScanner(getValue());
     }
 
-    Bytes getName() {
+    public Bytes getName() {
         return Bytes.wrap(array, nameOffset, valueOffset - 1 - nameOffset);
     }
 

@@ -3,14 +3,22 @@ package io.sentinelsync.cli.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.BsonSamples;
 import io.sentinelsync.rules.RulesFixture;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.explain.JsonDocuments;
+import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.MongoServer;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceSettings;
+import io.sentinelsync.source.mongo.MongoSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -82,9 +90,7 @@ class RulesSourceIT {
         server.close();
     }
 
-    @Test
-    void scansEveryDocumentThatYieldsRow() {
-        var random = new SplittableRandom(1);
+    private static List<BsonDocument> generateDocuments(SplittableRandom random) {
         List<BsonDocument> documents = new ArrayList<>();
         for (BsonValue value : BsonSamples.VALUES) {
             documents.add(new BsonDocument("_id", new BsonInt32(documents.size())).append("a", value));
@@ -92,6 +98,48 @@ class RulesSourceIT {
                     .append("b", value)
                     .append("a", BsonSamples.VALUES.get(random.nextInt(BsonSamples.VALUES.size()))));
         }
+        return documents;
+    }
+
+    @Test
+    void streamsPostImageOfEveryDocumentThatYieldsRow() {
+        var random = new SplittableRandom(2);
+        List<BsonDocument> documents = generateDocuments(random);
+        MongoCollection<BsonDocument> collection = server.createCollection("streams", "t");
+        long excludedCount = 0;
+        try (var source = MongoSource.connect(new SourceSettings(server.getUri(), "streams", Duration.ofSeconds(20)))) {
+            ResumeToken token;
+            try (ChangeCursor cursor =
+                    source.openCursor(new StreamId(1), CollectionFilter.of(List.of(), List.of()), null)) {
+                source.replaceSentinel(null, BsonDocument.parse("{_id: 'sentinel'}"));
+                token = ((ChangeEvent.SentinelChange) fetchEvents(cursor, 1).get(0)).token();
+            }
+            collection.insertMany(documents);
+            for (int i = 0; i < 400; i++) {
+                String condition = generateCondition(random, i % 3);
+                SyncRules rules = compileCondition(condition);
+                CollectionFilter filter =
+                        CollectionFilter.of(List.of("t"), List.of()).withDocumentFilters(rules::getScanFilter);
+                try (ChangeCursor cursor = source.openCursor(new StreamId(1), filter, token)) {
+                    List<ChangeEvent> events = fetchEvents(cursor, documents.size());
+                    for (int index = 0; index < documents.size(); index++) {
+                        if (((ChangeEvent.DocumentChange) events.get(index)).document() == null) {
+                            excludedCount++;
+                            assertThat(rules.evaluateDocument("t", JsonDocuments.encodeDocument(documents.get(index))))
+                                    .as(condition)
+                                    .isEmpty();
+                        }
+                    }
+                }
+            }
+        }
+        assertThat(excludedCount).isGreaterThan(1000);
+    }
+
+    @Test
+    void scansEveryDocumentThatYieldsRow() {
+        var random = new SplittableRandom(1);
+        List<BsonDocument> documents = generateDocuments(random);
         MongoCollection<BsonDocument> collection = server.getCollection("types", "t");
         collection.insertMany(documents);
 
@@ -172,5 +220,14 @@ class RulesSourceIT {
                 .replace("#", random.nextBoolean() ? "a" : "b")
                 .replaceFirst("\\?", LITERALS.get(random.nextInt(LITERALS.size())))
                 .replace("?", LITERALS.get(random.nextInt(LITERALS.size())));
+    }
+
+    private static List<ChangeEvent> fetchEvents(ChangeCursor cursor, int eventCount) {
+        List<ChangeEvent> events = new ArrayList<>();
+        for (int batch = 0; batch < 200 && events.size() < eventCount; batch++) {
+            events.addAll(cursor.fetchBatch());
+        }
+        assertThat(events).hasSize(eventCount);
+        return events;
     }
 }

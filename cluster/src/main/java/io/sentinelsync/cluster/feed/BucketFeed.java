@@ -10,6 +10,12 @@ public interface BucketFeed extends AutoCloseable {
     /** Unsubscribes. Operations that are in transit can still arrive, before the acknowledgement of a later addition. */
     void removeBuckets(Collection<String> buckets);
 
+    /** Exempts entries with a request of {@code userKey} from pacing. Calls are counted. */
+    void prioritizeUser(long userKey);
+
+    /** Reverts one {@link #prioritizeUser}. */
+    void releaseUser(long userKey);
+
     /** Returns whether a member that knows a leader has sent a message in the last few seconds. */
     boolean isLive();
 

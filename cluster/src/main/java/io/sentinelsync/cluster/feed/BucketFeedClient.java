@@ -1,5 +1,7 @@
 package io.sentinelsync.cluster.feed;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.cluster.feed.FeedProtocol.Open;
 import io.sentinelsync.cluster.feed.FeedProtocol.Push;
@@ -64,6 +66,8 @@ final class BucketFeedClient implements BucketFeed {
     private final Set<String> buckets = new HashSet<>();
     private final Set<String> changedBuckets = new LinkedHashSet<>();
 
+    private final Multiset<Long> userKeys = HashMultiset.create();
+    private final Set<Long> changedUserKeys = new LinkedHashSet<>();
     /** The filter version that adds each unacknowledged bucket, in ascending order. */
     private final Map<String, Long> unacknowledged = new LinkedHashMap<>();
 
@@ -71,6 +75,7 @@ final class BucketFeedClient implements BucketFeed {
     private @Nullable StreamHead head;
     private long filterVersion;
     private boolean isLocating;
+    private boolean isUpdateScheduled;
 
     /** Timeouts since the last progress. Each extends the next, so that a slow link can deliver a large entry. */
     private int timeoutCount;
@@ -106,7 +111,7 @@ final class BucketFeedClient implements BucketFeed {
         for (String bucket : added) {
             if (buckets.add(bucket)) {
                 unacknowledged.put(bucket, filterVersion + 1);
-                recordChange(bucket);
+                recordChange(changedBuckets, bucket);
             }
         }
     }
@@ -116,8 +121,23 @@ final class BucketFeedClient implements BucketFeed {
         for (String bucket : removed) {
             if (buckets.remove(bucket)) {
                 unacknowledged.remove(bucket);
-                recordChange(bucket);
+                recordChange(changedBuckets, bucket);
             }
+        }
+    }
+
+    @Override
+    public void prioritizeUser(long userKey) {
+        if (userKeys.add(userKey, 1) == 0) {
+            recordChange(changedUserKeys, userKey);
+        }
+    }
+
+    @Override
+    public void releaseUser(long userKey) {
+        if (userKeys.remove(userKey, 1) == 1) {
+            // Sent with the next renewal of the lease.
+            changedUserKeys.add(userKey);
         }
     }
 
@@ -133,8 +153,10 @@ final class BucketFeedClient implements BucketFeed {
         executor.execute(this::closeSession);
     }
 
-    private void recordChange(String bucket) {
-        if (changedBuckets.add(bucket) && changedBuckets.size() == 1) {
+    private <T> void recordChange(Set<T> changes, T element) {
+        changes.add(element);
+        if (!isUpdateScheduled) {
+            isUpdateScheduled = true;
             executor.execute(this::sendUpdate);
         }
     }
@@ -175,7 +197,16 @@ final class BucketFeedClient implements BucketFeed {
             executor.execute(() -> handlePush(opened, push));
         });
         changedBuckets.clear();
-        var filter = new Update(streamId, opened.subscriptionId, ++filterVersion, 0, List.copyOf(buckets), List.of());
+        changedUserKeys.clear();
+        var filter = new Update(
+                streamId,
+                opened.subscriptionId,
+                ++filterVersion,
+                0,
+                List.copyOf(buckets),
+                List.of(),
+                List.copyOf(userKeys.elementSet()),
+                List.of());
         callMember(opened, FeedProtocol.OPEN, new Open(filter, rpc.getAddress(), head));
     }
 
@@ -187,6 +218,7 @@ final class BucketFeedClient implements BucketFeed {
     }
 
     private void sendUpdate() {
+        isUpdateScheduled = false;
         Session current = session;
         if (current == null) {
             return;
@@ -198,12 +230,24 @@ final class BucketFeedClient implements BucketFeed {
             changedBuckets.forEach(bucket -> (buckets.contains(bucket) ? added : removed).add(bucket));
             changedBuckets.clear();
         }
+        List<Long> addedUserKeys = new ArrayList<>();
+        List<Long> removedUserKeys = new ArrayList<>();
+        changedUserKeys.forEach(userKey -> (userKeys.contains(userKey) ? addedUserKeys : removedUserKeys).add(userKey));
+        changedUserKeys.clear();
         current.updatedAtNanos = System.nanoTime();
         current.reportedBytes = current.consumedBytes;
         callMember(
                 current,
                 FeedProtocol.UPDATE,
-                new Update(streamId, current.subscriptionId, filterVersion, current.consumedBytes, added, removed));
+                new Update(
+                        streamId,
+                        current.subscriptionId,
+                        filterVersion,
+                        current.consumedBytes,
+                        added,
+                        removed,
+                        addedUserKeys,
+                        removedUserKeys));
     }
 
     private <Q> void callMember(Session target, RpcMethod<Q, Boolean> method, Q request) {

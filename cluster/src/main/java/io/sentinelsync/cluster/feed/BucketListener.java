@@ -16,7 +16,7 @@ public interface BucketListener {
     void onSubscribed(List<String> buckets, StreamHead head);
 
     /**
-     * Receives the operations of subscribed buckets and all requests. Entries with neither are merged into heartbeats.
+     * Receives the operations of subscribed buckets and all requests. Consecutive entries can be merged.
      * While the head has an incomplete snapshot, operations above its checkpoint are withheld.
      */
     void onEntry(FeedEntry entry);

@@ -2,6 +2,7 @@ package io.sentinelsync.cluster.feed;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.cluster.feed.FeedProtocol.Open;
 import io.sentinelsync.cluster.feed.FeedProtocol.Push;
@@ -19,12 +20,23 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A member's side of one bucket feed: decides which messages each entry yields. Not thread-safe. */
+/**
+ * A member's side of one bucket feed: decides which messages each entry yields. A busy feed is paced: its entries are
+ * merged until the next tick, or until one has a request of a prioritized user. Not thread-safe.
+ */
 final class BucketSubscription {
+    private static final int MAX_PENDING_BYTES = 64 << 10;
+
     private final long subscriptionId;
     private final Set<String> buckets;
     private final Supplier<MemberRole> role;
     private final Consumer<Push> sender;
+    private final Set<Long> userKeys;
+    private List<Operation> pendingOperations = new ArrayList<>();
+    private List<ObservedRequest> pendingRequests = new ArrayList<>();
+    private int pendingBytes;
+    private boolean hasPendingEntry;
+    private boolean isPaced;
     private StreamHead cursor;
     private long filterVersion;
     private long sequence;
@@ -43,6 +55,7 @@ final class BucketSubscription {
         this.filterVersion = request.filter().filterVersion();
         this.cursor = requireNonNullElse(request.after(), StreamHead.INITIAL);
         this.unpublishedOpId = cursor.lastOpId();
+        this.userKeys = new HashSet<>(request.filter().addedUserKeys());
         this.role = role;
         this.sender = sender;
     }
@@ -58,6 +71,8 @@ final class BucketSubscription {
     void applyUpdate(Update update) {
         ticksSinceUpdate = 0;
         consumedBytes = update.consumedBytes();
+        update.removedUserKeys().forEach(userKeys::remove);
+        userKeys.addAll(update.addedUserKeys());
         if (update.filterVersion() != filterVersion) {
             if (update.filterVersion() != filterVersion + 1) {
                 throw new ServiceException(
@@ -68,57 +83,82 @@ final class BucketSubscription {
             update.removed().forEach(buckets::remove);
             buckets.addAll(update.added());
             unpublishedOpId = cursor.lastOpId();
-            sendHeartbeat();
+            flushEntries();
+        } else if (hasPrioritizedRequest(pendingRequests)) {
+            flushEntries();
         }
     }
 
     /** Advances past {@code entry}, which must directly follow {@link #getPosition}. */
     void sendEntry(FeedEntry entry) {
         StreamHead previous = cursor;
+        boolean changesState = entry.head().state() != previous.state();
+        if (changesState && hasPendingEntry) {
+            flushEntries();
+        }
         cursor = entry.head();
-        List<Operation> operations = new ArrayList<>();
         if (previous.hasIncompleteSnapshot() && !cursor.hasIncompleteSnapshot()) {
             sendGap(cursor);
         } else if (!buckets.isEmpty()) {
             long maxOpId = cursor.hasIncompleteSnapshot() ? cursor.checkpointId() : Long.MAX_VALUE;
             for (Operation operation : entry.operations()) {
                 if (operation.opId() <= maxOpId && buckets.contains(operation.bucket())) {
-                    operations.add(operation);
+                    pendingOperations.add(operation);
+                    pendingBytes += operation.estimateSize();
                     unpublishedOpId = operation.opId();
                 }
             }
         }
         boolean publishesOperations =
                 cursor.checkpointId() > previous.checkpointId() && unpublishedOpId > previous.checkpointId();
-        if (publishesOperations
-                || !operations.isEmpty()
-                || !entry.requests().isEmpty()
-                || cursor.state() != previous.state()) {
-            sendMessage(false, operations, entry.requests());
+        pendingRequests.addAll(entry.requests());
+        hasPendingEntry |=
+                publishesOperations || changesState || !pendingOperations.isEmpty() || !pendingRequests.isEmpty();
+        boolean canWait = isPaced
+                && !changesState
+                && !cursor.hasIncompleteSnapshot()
+                && pendingBytes < MAX_PENDING_BYTES
+                && !hasPrioritizedRequest(entry.requests());
+        if (hasPendingEntry && !canWait) {
+            flushEntries();
+            isPaced = true;
         }
     }
 
     void sendGap(StreamHead head) {
+        if (hasPendingEntry) {
+            flushEntries();
+        }
         cursor = head;
         unpublishedOpId = head.lastOpId();
-        sendMessage(true, List.of(), List.of());
+        sendMessage(true);
     }
 
-    void sendHeartbeat() {
-        sendMessage(false, List.of(), List.of());
+    /** Sends the pending entries as one, or a heartbeat if there are none. */
+    void flushEntries() {
+        sendMessage(false);
     }
 
-    /** Sends a heartbeat if nothing was sent since the last tick, and returns the number of ticks since the last update. */
+    /** Flushes if entries are pending or the feed was silent, and returns the number of ticks since the last update. */
     int handleTick() {
-        if (sequence == sequenceAtLastTick) {
-            sendHeartbeat();
+        isPaced = hasPendingEntry;
+        if (hasPendingEntry || sequence == sequenceAtLastTick) {
+            flushEntries();
         }
         sequenceAtLastTick = sequence;
         return ++ticksSinceUpdate;
     }
 
-    private void sendMessage(boolean isGap, List<Operation> operations, List<ObservedRequest> requests) {
-        var entry = new FeedEntry(cursor, operations, requests);
+    private boolean hasPrioritizedRequest(List<ObservedRequest> requests) {
+        return Iterables.any(requests, request -> userKeys.contains(request.userKey()));
+    }
+
+    private void sendMessage(boolean isGap) {
+        var entry = new FeedEntry(cursor, pendingOperations, pendingRequests);
+        pendingOperations = new ArrayList<>();
+        pendingRequests = new ArrayList<>();
+        pendingBytes = 0;
+        hasPendingEntry = false;
         sentBytes += entry.estimateSize();
         sender.accept(new Push(subscriptionId, ++sequence, filterVersion, isGap, role.get(), entry));
     }

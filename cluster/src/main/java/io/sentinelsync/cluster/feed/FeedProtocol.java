@@ -27,8 +27,8 @@ final class FeedProtocol {
     private static final Codec<StreamId> STREAM_ID =
             new Codec<>((id, writer) -> writer.writeLong(id.value()), reader -> new StreamId(reader.readLong()));
 
-    static final RpcMethod<StreamId, MemberRole> GET_ROLE = new RpcMethod<>(
-            "feed.getRole", Lane.CONTROL, STREAM_ID, new Codec<>(MemberRole::writeTo, MemberRole::readFrom));
+    static final RpcMethod<StreamId, MemberState> GET_STATE = new RpcMethod<>(
+            "feed.getState", Lane.CONTROL, STREAM_ID, new Codec<>(MemberState::writeTo, MemberState::readFrom));
     static final RpcMethod<StreamId, StreamHead> READ_LATEST_HEAD =
             new RpcMethod<>("feed.readLatestHead", Lane.CONTROL, STREAM_ID, StreamHead.CODEC);
     static final RpcMethod<FlushReport, Boolean> REPORT_FLUSH = new RpcMethod<>(
@@ -61,6 +61,17 @@ final class FeedProtocol {
 
         static MemberRole readFrom(BinaryReader reader) {
             return new MemberRole(reader.readBoolean(), reader.readBoolean());
+        }
+    }
+
+    record MemberState(MemberRole role, long headIndex) {
+        void writeTo(BinaryWriter writer) {
+            role.writeTo(writer);
+            writer.writeVarLong(headIndex);
+        }
+
+        static MemberState readFrom(BinaryReader reader) {
+            return new MemberState(MemberRole.readFrom(reader), reader.readVarLong());
         }
     }
 
@@ -100,14 +111,18 @@ final class FeedProtocol {
             long filterVersion,
             long consumedBytes,
             List<String> added,
-            List<String> removed) {
+            List<String> removed,
+            List<Long> addedUserKeys,
+            List<Long> removedUserKeys) {
         void writeTo(BinaryWriter writer) {
             writer.writeLong(streamId.value())
                     .writeLong(subscriptionId)
                     .writeVarLong(filterVersion)
                     .writeVarLong(consumedBytes)
                     .writeStrings(added)
-                    .writeStrings(removed);
+                    .writeStrings(removed)
+                    .writeList(addedUserKeys, (userKey, output) -> output.writeLong(userKey))
+                    .writeList(removedUserKeys, (userKey, output) -> output.writeLong(userKey));
         }
 
         static Update readFrom(BinaryReader reader) {
@@ -117,7 +132,9 @@ final class FeedProtocol {
                     reader.readVarLong(),
                     reader.readVarLong(),
                     reader.readStrings(),
-                    reader.readStrings());
+                    reader.readStrings(),
+                    reader.readList(BinaryReader::readLong),
+                    reader.readList(BinaryReader::readLong));
         }
     }
 

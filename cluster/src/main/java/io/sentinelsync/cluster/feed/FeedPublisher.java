@@ -2,6 +2,7 @@ package io.sentinelsync.cluster.feed;
 
 import io.sentinelsync.cluster.feed.FeedProtocol.FlushReport;
 import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
+import io.sentinelsync.cluster.feed.FeedProtocol.MemberState;
 import io.sentinelsync.cluster.feed.FeedProtocol.Open;
 import io.sentinelsync.cluster.feed.FeedProtocol.PartitionBatch;
 import io.sentinelsync.cluster.feed.FeedProtocol.PartitionRead;
@@ -90,11 +91,11 @@ public final class FeedPublisher implements AutoCloseable {
         subscriptions.clear();
     }
 
-    MemberRole refreshRole() {
+    MemberState refreshState() {
         Optional<NodeId> leader = source.getLeader();
         var current = new MemberRole(leader.isPresent(), leader.equals(Optional.of(nodeId)));
         role = current;
-        return current;
+        return new MemberState(current, head.position().index());
     }
 
     CompletableFuture<StreamHead> readLatestHead() {
@@ -113,7 +114,7 @@ public final class FeedPublisher implements AutoCloseable {
             if (request.after() == null) {
                 subscription.sendGap(head);
             } else {
-                subscription.sendHeartbeat();
+                subscription.flushEntries();
                 sendBacklog(subscription);
             }
         }
@@ -131,7 +132,7 @@ public final class FeedPublisher implements AutoCloseable {
     }
 
     void handleTick() {
-        refreshRole();
+        refreshState();
         synchronized (this) {
             recentEntries.evictEntries(System.nanoTime());
             subscriptions.values().removeIf(subscription -> subscription.handleTick() > LEASE_TICKS);

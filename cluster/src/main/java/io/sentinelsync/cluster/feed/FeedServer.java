@@ -39,9 +39,9 @@ public final class FeedServer implements AutoCloseable {
         this.rpc = rpc;
         this.cacheBytesPerStream = cacheBytesPerStream;
         rpc.register(
-                FeedProtocol.GET_ROLE,
+                FeedProtocol.GET_STATE,
                 streamId ->
-                        CompletableFuture.completedFuture(getPublisher(streamId).refreshRole()));
+                        CompletableFuture.completedFuture(getPublisher(streamId).refreshState()));
         rpc.register(
                 FeedProtocol.READ_LATEST_HEAD,
                 streamId -> getPublisher(streamId).readLatestHead());

@@ -8,6 +8,7 @@ import io.sentinelsync.core.StreamId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -18,7 +19,7 @@ final class MemberLocator {
     /** How long a follower's response waits for the leader's, so that a silent member does not delay the search. */
     private static final long LEADER_WAIT_MILLIS = 50;
 
-    record LocatedMember(Address address, MemberRole role) {}
+    record LocatedMember(Address address, MemberRole role, long headIndex) {}
 
     private final Rpc rpc;
     private final Function<StreamId, List<Address>> memberLookup;
@@ -36,7 +37,7 @@ final class MemberLocator {
     CompletableFuture<LocatedMember> findMember(StreamId streamId) {
         var result = new CompletableFuture<LocatedMember>();
         CompletableFuture<?>[] probes = getMembers(streamId).stream()
-                .map(address -> probeMember(streamId, address).thenCompose(member -> {
+                .map(address -> probeMember(streamId, address, PROBE_TIMEOUT).thenCompose(member -> {
                     if (member.role().isLeader()) {
                         result.complete(member);
                     }
@@ -52,17 +53,17 @@ final class MemberLocator {
         return result;
     }
 
-    /** Prefers this node, if it is a member that knows a leader, because its feed costs no network transfer. */
-    CompletableFuture<LocatedMember> findNearestMember(StreamId streamId) {
-        return probeMember(streamId, rpc.getAddress())
-                .handle((local, failure) -> failure == null && local.role().knowsLeader()
-                        ? CompletableFuture.completedFuture(local)
-                        : findMember(streamId))
-                .thenCompose(Function.identity());
+    /** Returns the members that respond within {@code timeout}. */
+    CompletableFuture<List<LocatedMember>> probeMembers(StreamId streamId, Duration timeout) {
+        List<LocatedMember> responses = new CopyOnWriteArrayList<>();
+        return CompletableFuture.allOf(getMembers(streamId).stream()
+                        .map(address -> probeMember(streamId, address, timeout).thenAccept(responses::add))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((unused, failure) -> responses);
     }
 
-    private CompletableFuture<LocatedMember> probeMember(StreamId streamId, Address address) {
-        return rpc.call(address, FeedProtocol.GET_ROLE, streamId, PROBE_TIMEOUT)
-                .thenApply(role -> new LocatedMember(address, role));
+    private CompletableFuture<LocatedMember> probeMember(StreamId streamId, Address address, Duration timeout) {
+        return rpc.call(address, FeedProtocol.GET_STATE, streamId, timeout)
+                .thenApply(state -> new LocatedMember(address, state.role(), state.headIndex()));
     }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,8 +30,8 @@ final class PartitionFeedClient implements PartitionFeed {
     private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration READ_TIMEOUT = Duration.ofMillis(700);
 
-    /** Keepalive commits an entry every second, so this many empty polls suggest a member that is cut off. */
-    private static final int MAX_EMPTY_POLLS = 4;
+    private static final long SELECTION_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(150);
 
     private final StreamId streamId;
     private final BitSet partitions;
@@ -39,11 +40,13 @@ final class PartitionFeedClient implements PartitionFeed {
     private final Consumer<LogPosition> witness;
     private final PartitionListener listener;
     private final EventLoop eventLoop;
+    private final PartitionMemberSelector selector;
     private final Set<Address> purgedMembers = new HashSet<>();
     private CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(true);
     private LogPosition position;
     private long firstPurgeNanos;
-    private int emptyPollCount;
+    private CompletableFuture<Optional<Address>> selection = new CompletableFuture<>();
+    private long selectedAtNanos;
 
     /** Recent timeouts. Each extends the next, so that a slow link can deliver a large batch. */
     private int timeoutCount;
@@ -63,6 +66,7 @@ final class PartitionFeedClient implements PartitionFeed {
         this.locator = locator;
         this.witness = witness;
         this.listener = listener;
+        this.selector = new PartitionMemberSelector(rpc.getAddress());
         this.eventLoop = rpc.getEventLoops().next();
         eventLoop.execute(this::selectMember);
     }
@@ -76,18 +80,31 @@ final class PartitionFeedClient implements PartitionFeed {
         if (isClosed) {
             return;
         }
-        boolean sawNoProgress = emptyPollCount >= MAX_EMPTY_POLLS;
-        emptyPollCount = 0;
-        (sawNoProgress ? locator.findMember(streamId) : locator.findNearestMember(streamId))
-                .whenCompleteAsync(
-                        (member, failure) -> {
-                            if (failure == null) {
-                                readBatch(member.address());
-                            } else {
-                                retryLater();
-                            }
-                        },
-                        eventLoop);
+        startSelection();
+        selection.thenAcceptAsync(
+                member -> member.ifPresentOrElse(this::readBatch, () -> {
+                    recordTimeout();
+                    retryLater();
+                }),
+                eventLoop);
+    }
+
+    private void startSelection() {
+        selectedAtNanos = System.nanoTime();
+        selection = locator.probeMembers(streamId, PROBE_TIMEOUT.multipliedBy(1L + timeoutCount))
+                .thenApplyAsync(selector::selectMember, eventLoop);
+    }
+
+    /** Reads from the latest selection, or from {@code member} while the next selection is in progress. */
+    private void continueReading(Address member) {
+        readBatch(selection.getNow(Optional.empty()).orElse(member));
+        if (selection.isDone() && System.nanoTime() - selectedAtNanos >= SELECTION_INTERVAL_NANOS) {
+            startSelection();
+        }
+    }
+
+    private void recordTimeout() {
+        timeoutCount = Math.min(timeoutCount + 1, 4);
     }
 
     private void retryLater() {
@@ -119,29 +136,24 @@ final class PartitionFeedClient implements PartitionFeed {
         }
         FeedEntry merged = batch.merged();
         if (merged == null) {
-            if (++emptyPollCount >= MAX_EMPTY_POLLS) {
-                selectMember();
-            } else {
-                readBatch(member);
-            }
+            continueReading(member);
             return;
         }
-        emptyPollCount = 0;
         purgedMembers.clear();
         position = merged.head().position();
         witness.accept(position);
         previousBatch = listener.onBatch(merged);
         if (batch.hasMore()) {
-            readBatch(member);
+            continueReading(member);
         } else {
             timeoutCount = 0;
-            eventLoop.schedule(() -> readBatch(member), BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            eventLoop.schedule(() -> continueReading(member), BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     private void handleReadFailure(Address member, Throwable failure) {
         if (ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
-            timeoutCount = Math.min(timeoutCount + 1, 4);
+            recordTimeout();
         }
         if (ServiceException.hasCode(failure, FeedError.FEED_DIVERGED)) {
             previousBatch.whenComplete((unused, batchFailure) -> failFeed(failure));

@@ -121,6 +121,7 @@ public final class RuleSetHub {
                     answer.complete(Math.max(1, headCheckpointId));
                 } else {
                     requests.addRequest(userKey, answer);
+                    router.getViews().forEach(view -> view.prioritizeUser(userKey, answer));
                 }
             } catch (RuntimeException e) {
                 answer.completeExceptionally(e);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -116,11 +117,19 @@ final class StreamView implements BucketListener {
 
     void addSession(Session session) {
         sessions.add(session);
+        feed.prioritizeUser(session.getUserKey());
     }
 
     void removeSession(Session session) {
         sessions.remove(session);
         checkpointWaiters.remove(session);
+        feed.releaseUser(session.getUserKey());
+    }
+
+    /** Receives the requests of {@code userKey} without pacing until {@code answer} completes. */
+    void prioritizeUser(long userKey, CompletableFuture<?> answer) {
+        feed.prioritizeUser(userKey);
+        answer.whenCompleteAsync((ignored, failure) -> feed.releaseUser(userKey), scheduler);
     }
 
     /** Subscribes {@code session}, which is then scheduled when the bucket is loaded and when a checkpoint changes it. */

@@ -1,9 +1,16 @@
 package io.sentinelsync.gateway.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import io.sentinelsync.cluster.feed.BucketFeed;
 import io.sentinelsync.cluster.feed.BucketListener;
 import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamState;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -19,6 +26,7 @@ final class ModelFeed implements BucketFeed {
     private final BucketListener listener;
     private final Set<String> buckets = new HashSet<>();
     private final Set<String> unacknowledgedBuckets = new LinkedHashSet<>();
+    private final Multiset<Long> userKeys = HashMultiset.create();
     private int deliveredIndex = -1;
     private boolean isStepScheduled;
     private volatile boolean isClosed;
@@ -41,6 +49,18 @@ final class ModelFeed implements BucketFeed {
     public void removeBuckets(Collection<String> removed) {
         buckets.removeAll(new HashSet<>(removed));
         unacknowledgedBuckets.retainAll(buckets);
+    }
+
+    @Override
+    public void prioritizeUser(long userKey) {
+        userKeys.add(userKey);
+    }
+
+    @Override
+    public void releaseUser(long userKey) {
+        assertThat(userKeys.remove(userKey))
+                .as("userKey=%d is prioritized", userKey)
+                .isTrue();
     }
 
     @Override
@@ -75,7 +95,7 @@ final class ModelFeed implements BucketFeed {
                 listener.onGap(stream.getHead());
             } else if (hasEntries
                     && (unacknowledgedBuckets.isEmpty() || cluster.getRandom().nextBoolean())) {
-                deliverEntry(stream.log.get(deliveredIndex).head(), stream.log.get(++deliveredIndex));
+                deliverEntry(stream.log.get(deliveredIndex).head(), takeMergedEntry());
             } else if (!unacknowledgedBuckets.isEmpty()) {
                 List<String> acknowledged = List.copyOf(unacknowledgedBuckets);
                 unacknowledgedBuckets.clear();
@@ -84,6 +104,23 @@ final class ModelFeed implements BucketFeed {
             }
             scheduleStep();
         }
+    }
+
+    private FeedEntry takeMergedEntry() {
+        FeedEntry merged = stream.log.get(++deliveredIndex);
+        StreamState state = stream.log.get(deliveredIndex - 1).head().state();
+        while (state == StreamState.STREAMING
+                && merged.head().state() == state
+                && deliveredIndex < stream.log.size() - 1
+                && stream.log.get(deliveredIndex + 1).head().state() == state
+                && cluster.getRandom().nextBoolean()) {
+            FeedEntry next = stream.log.get(++deliveredIndex);
+            merged = new FeedEntry(
+                    next.head(),
+                    ImmutableList.copyOf(Iterables.concat(merged.operations(), next.operations())),
+                    ImmutableList.copyOf(Iterables.concat(merged.requests(), next.requests())));
+        }
+        return merged;
     }
 
     private void deliverEntry(StreamHead previousHead, FeedEntry entry) {

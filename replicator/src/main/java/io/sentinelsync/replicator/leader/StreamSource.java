@@ -43,7 +43,8 @@ public final class StreamSource {
         source = context.source();
         rules = SyncRules.compile(
                 stream.rulesText(), stream.ruleSet(), context.settings().database());
-        filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes());
+        filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())
+                .withDocumentFilters(rules::getScanFilter);
         Metadata metadata = context.cluster().getMetadata();
         evaluator = new DocumentEvaluator(
                 rules::evaluateDocument,

@@ -102,7 +102,8 @@ public final class DocumentEvaluator {
         try {
             List<BucketRow> bucketRows = rules.evaluateDocument(collection, bson);
             if (bucketRows.isEmpty()) {
-                return new EvaluatedDocument(collection, indexKey, List.of(), null, contentHash);
+                // Equals a deletion, as which a reopened cursor may report the same write.
+                return new EvaluatedDocument(collection, indexKey, List.of(), null, keyHash);
             }
             List<Row> rows = encodeRows(bucketRows, Long.toUnsignedString(keyHash, 32));
             return new EvaluatedDocument(collection, indexKey, rows, IndexRecords.encodeRows(rows), contentHash);

@@ -2,11 +2,11 @@ package io.sentinelsync.simulator.changestream;
 
 import io.sentinelsync.simulator.primary.SourceView;
 import io.sentinelsync.simulator.replica.EventBatch;
-import io.sentinelsync.simulator.replica.PrimaryProtocol;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogResponse;
 import io.sentinelsync.simulator.replica.RecentBatches;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +15,10 @@ public final class EventTail {
     private static final long CACHE_BYTES = 8 << 20;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** With several polls waiting at the primary, an event does not wait for a round trip. */
+    private static final int PIPELINED_POLL_COUNT = 4;
+
+    private final long sessionId = ThreadLocalRandom.current().nextLong();
     private final SourceView view;
     private final Executor executor;
     private final RecentBatches<DecodedBatch> cache = new RecentBatches<>(CACHE_BYTES, DecodedBatch::batch);
@@ -24,7 +28,7 @@ public final class EventTail {
 
     private volatile long receivedIndex;
     private long lastUseNanos;
-    private boolean isPolling;
+    private int pollCount;
 
     public EventTail(SourceView view, Executor executor) {
         this.view = view;
@@ -36,9 +40,11 @@ public final class EventTail {
         CountDownLatch signal = progressSignal;
         synchronized (this) {
             lastUseNanos = System.nanoTime();
-            if (!isPolling) {
-                isPolling = true;
+            if (pollCount == 0) {
                 receivedIndex = view.getHead().commitIndex();
+            }
+            for (int missingCount = PIPELINED_POLL_COUNT - pollCount; missingCount > 0; missingCount--) {
+                pollCount++;
                 pollEvents();
             }
         }
@@ -56,11 +62,11 @@ public final class EventTail {
     }
 
     private synchronized void pollEvents() {
-        isPolling = !view.isClosed() && System.nanoTime() - lastUseNanos < IDLE_TIMEOUT_NANOS;
-        if (!isPolling) {
+        if (view.isClosed() || System.nanoTime() - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
+            pollCount--;
             return;
         }
-        view.readLog(PrimaryProtocol.POLL_EVENTS, receivedIndex).whenComplete((response, failure) -> {
+        view.pollEvents(sessionId, receivedIndex).whenComplete((response, failure) -> {
             if (failure == null) {
                 acceptResponse(response);
                 pollEvents();
@@ -70,13 +76,11 @@ public final class EventTail {
         });
     }
 
-    private void acceptResponse(LogResponse response) {
-        long lastIndex = Math.max(receivedIndex, response.truncatedIndex());
+    private synchronized void acceptResponse(LogResponse response) {
         for (EventBatch batch : response.batches()) {
             cache.addBatch(DecodedBatch.decodeBatch(batch));
-            lastIndex = batch.lastIndex();
         }
-        receivedIndex = lastIndex;
+        receivedIndex = Math.max(receivedIndex, response.getLastIndex());
         CountDownLatch signal = progressSignal;
         progressSignal = new CountDownLatch(1);
         signal.countDown();

@@ -9,6 +9,7 @@ import io.sentinelsync.simulator.SourceBehavior;
 import io.sentinelsync.simulator.query.ServerCode;
 import io.sentinelsync.simulator.replica.LogHead;
 import io.sentinelsync.simulator.replica.PrimaryProtocol;
+import io.sentinelsync.simulator.replica.PrimaryProtocol.EventPoll;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogRequest;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogResponse;
 import io.sentinelsync.simulator.replica.SourceState;
@@ -78,6 +79,16 @@ public final class SourceView {
     public CompletableFuture<LogResponse> readLog(RpcMethod<LogRequest, LogResponse> method, long afterIndex) {
         return primary.callPrimary(
                         method, new LogRequest(afterIndex, head.state().version()))
+                .thenApply(this::adoptHead);
+    }
+
+    /** Equals {@link #readLog} for one of the pipelined polls of {@code sessionId}. */
+    public CompletableFuture<LogResponse> pollEvents(long sessionId, long afterIndex) {
+        return primary.callPrimary(
+                        PrimaryProtocol.POLL_EVENTS,
+                        new EventPoll(
+                                sessionId,
+                                new LogRequest(afterIndex, head.state().version())))
                 .thenApply(this::adoptHead);
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import io.sentinelsync.source.RawBson;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregation expression. */
@@ -29,7 +31,9 @@ interface Expression {
         if (specification instanceof BsonString text && text.getValue().startsWith("$")) {
             FieldPath path = FieldPath.parse(text.getValue().substring(1));
             fieldNames.add(path.getRoot());
-            return path::getValue;
+            return document -> document instanceof RawBsonDocument raw
+                    ? RawDocuments.findValue(RawBson.encodeDocument(raw), path.segments())
+                    : path.getValue(document);
         }
         if (specification instanceof BsonArray array) {
             List<Expression> elements = parseAll(array, fieldNames);
@@ -77,18 +81,67 @@ interface Expression {
         }
         List<Expression> arguments =
                 parseAll(operand instanceof BsonArray array ? array : List.of(operand), fieldNames);
-        if (operator.equals("$and")) {
-            return document -> BsonBoolean.valueOf(
-                    arguments.stream().allMatch(argument -> Values.isTruthy(argument.evaluate(document))));
+        if (operator.equals("$and") || operator.equals("$or")) {
+            return combineTerms(arguments, operator.equals("$or"));
         }
-        if (operator.equals("$or")) {
-            return document -> BsonBoolean.valueOf(
-                    arguments.stream().anyMatch(argument -> Values.isTruthy(argument.evaluate(document))));
-        }
-        IntPredicate comparison = parseComparison(operator);
-        checkArgument(arguments.size() == 2, "%s takes 2 arguments, found %s.", operator, arguments.size());
-        return document -> BsonBoolean.valueOf(comparison.test(Values.compareValues(
-                arguments.get(0).evaluateOrNull(document), arguments.get(1).evaluateOrNull(document))));
+        Expression call = createCall(operator, arguments);
+        int expectedCount = switch (operator) {
+            case "$not", "$type" -> 1;
+            case "$cond" -> 3;
+            default -> 2;
+        };
+        checkArgument(
+                arguments.size() == expectedCount,
+                "%s takes an array of %s arguments, found %s.",
+                operator,
+                expectedCount,
+                arguments.size());
+        return call;
+    }
+
+    private static Expression createCall(String operator, List<Expression> arguments) {
+        return switch (operator) {
+            case "$not" ->
+                document ->
+                        BsonBoolean.valueOf(!Values.isTruthy(arguments.get(0).evaluate(document)));
+            case "$cond" ->
+                document -> arguments
+                        .get(Values.isTruthy(arguments.get(0).evaluate(document)) ? 1 : 2)
+                        .evaluate(document);
+            case "$type" ->
+                document -> {
+                    BsonValue value = arguments.get(0).evaluate(document);
+                    return new BsonString(
+                            value == null ? "missing" : FieldConditions.getTypeAlias(value.getBsonType()));
+                };
+            case "$in" ->
+                document -> {
+                    BsonValue value = arguments.get(0).evaluateOrNull(document);
+                    return BsonBoolean.valueOf(Iterables.any(
+                            arguments.get(1).evaluateOrNull(document).asArray(),
+                            element -> value.isString() && element.isString()
+                                    ? value.equals(element)
+                                    : Values.compareValues(value, element) == 0));
+                };
+            default -> {
+                IntPredicate comparison = parseComparison(operator);
+                yield document -> BsonBoolean.valueOf(comparison.test(Values.compareValues(
+                        arguments.get(0).evaluateOrNull(document),
+                        arguments.get(1).evaluateOrNull(document))));
+            }
+        };
+    }
+
+    /** Yields {@code decisiveResult} as soon as one term does, and otherwise the opposite. */
+    private static Expression combineTerms(List<Expression> terms, boolean decisiveResult) {
+        return document -> {
+            for (Expression term : terms) {
+                if (Values.isTruthy(term.evaluate(document)) == decisiveResult) {
+                    return BsonBoolean.valueOf(decisiveResult);
+                }
+            }
+            return BsonBoolean.valueOf(!decisiveResult);
+        };
     }
 
     private static List<Expression> parseAll(List<BsonValue> specifications, Set<String> fieldNames) {

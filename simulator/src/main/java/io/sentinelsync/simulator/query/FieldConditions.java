@@ -1,7 +1,12 @@
 package io.sentinelsync.simulator.query;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CaseFormat;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,25 +24,24 @@ import org.bson.BsonValue;
 
 /** Compiles the condition on one field into a test of the values found at its path. */
 final class FieldConditions {
-    private static final ImmutableMap<String, BsonType> TYPE_ALIASES = ImmutableMap.of(
-            "object",
-            BsonType.DOCUMENT,
-            "binData",
-            BsonType.BINARY,
-            "bool",
-            BsonType.BOOLEAN,
-            "date",
-            BsonType.DATE_TIME,
-            "regex",
-            BsonType.REGULAR_EXPRESSION,
-            "int",
-            BsonType.INT32,
-            "long",
-            BsonType.INT64,
-            "decimal",
-            BsonType.DECIMAL128);
+    private static final ImmutableMap<BsonType, String> TYPE_ALIASES =
+            Maps.toMap(EnumSet.allOf(BsonType.class), type -> switch (type) {
+                case DOCUMENT -> "object";
+                case BINARY -> "binData";
+                case BOOLEAN -> "bool";
+                case DATE_TIME -> "date";
+                case REGULAR_EXPRESSION -> "regex";
+                case INT32 -> "int";
+                case INT64 -> "long";
+                case DECIMAL128 -> "decimal";
+                default -> CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_CAMEL, type.name());
+            });
 
     private FieldConditions() {}
+
+    static String getTypeAlias(BsonType type) {
+        return requireNonNull(TYPE_ALIASES.get(type));
+    }
 
     static Predicate<List<BsonValue>> parseCondition(BsonValue condition) {
         if (!Values.isOperatorDocument(condition)) {
@@ -141,10 +145,8 @@ final class FieldConditions {
         if (alias.equals("number")) {
             return BsonNumber.class::isInstance;
         }
-        BsonType type = TYPE_ALIASES.containsKey(alias)
-                ? TYPE_ALIASES.get(alias)
-                : BsonType.valueOf(CaseFormat.LOWER_CAMEL.to(CaseFormat.UPPER_UNDERSCORE, alias));
-        return value -> value.getBsonType() == type;
+        checkArgument(TYPE_ALIASES.containsValue(alias), "Unknown type alias=%s.", alias);
+        return value -> getTypeAlias(value.getBsonType()).equals(alias);
     }
 
     /** Applies {@code test} to each value and to the elements of each array. */

@@ -3,6 +3,7 @@ package io.sentinelsync.simulator.query;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.RawBson;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +27,6 @@ final class Projection {
     private final Selection included = new Selection();
     private final Selection excluded = new Selection();
     private final Map<FieldPath, Expression> computedFields = new LinkedHashMap<>();
-    private final Set<String> inputNames = new HashSet<>();
 
     /** The top-level fields that must be decoded, because only a part of them is selected or they are computed. */
     private final Set<String> rewrittenNames = new HashSet<>();
@@ -84,7 +84,7 @@ final class Projection {
         }
         BsonDocument fields = RawDocuments.decodeFields(result, rewrittenNames);
         pruneValue(fields, selection);
-        BsonDocument inputs = RawDocuments.decodeFields(document, inputNames);
+        BsonDocument inputs = RawBson.wrapDocument(document);
         computedFields.forEach((path, expression) -> path.setValue(fields, expression.evaluate(inputs)));
         return RawDocuments.replaceFields(result, rewrittenNames, fields);
     }
@@ -120,7 +120,7 @@ final class Projection {
     }
 
     private void addComputedField(FieldPath path, BsonValue expression) {
-        computedFields.put(path, Expression.parse(expression, inputNames));
+        computedFields.put(path, Expression.parse(expression, new HashSet<>()));
         rewrittenNames.add(path.getRoot());
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.BsonScanner;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RawBson;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import java.util.function.Predicate;
 import org.bson.BsonBinaryReader;
 import org.bson.BsonBinaryWriter;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.BsonValue;
 import org.bson.codecs.BsonDocumentCodec;
@@ -115,6 +118,29 @@ public final class RawDocuments {
             if (scanner.hasName(asciiName)) {
                 return scanner;
             }
+        }
+        return null;
+    }
+
+    /** Returns the value at {@code path} through nested documents, or null. A document is returned undecoded. */
+    static @Nullable BsonValue findValue(Bytes document, List<String> path) {
+        Bytes name = Bytes.fromUtf8(path.get(0));
+        var scanner = new BsonScanner(document);
+        while (scanner.nextElement()) {
+            if (!scanner.getName().equals(name)) {
+                continue;
+            }
+            if (path.size() > 1) {
+                return scanner.getType() == BsonType.DOCUMENT
+                        ? findValue(scanner.getValue(), path.subList(1, path.size()))
+                        : null;
+            }
+            return switch (scanner.getType()) {
+                case DOCUMENT -> RawBson.wrapDocument(scanner.getValue());
+                case STRING -> new BsonString(scanner.getString().toUtf8());
+                case INT32 -> new BsonInt32((int) scanner.getInteger());
+                default -> RawBson.wrapDocument(document).get(path.get(0));
+            };
         }
         return null;
     }

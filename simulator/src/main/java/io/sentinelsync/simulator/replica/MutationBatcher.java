@@ -14,17 +14,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Group commit: mutations that arrive while an entry is in flight share the next entry. Thread-safe. */
+/** Group commit: mutations that arrive while the pipeline is full share the next entry. Thread-safe. */
 final class MutationBatcher {
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
     private static final long MAX_QUEUED_BYTES = 256 << 20;
+
+    private static final int MAX_ENTRIES_IN_FLIGHT = 3;
 
     private record Pending(Mutation mutation, int byteCount, CompletableFuture<Bytes> reply) {}
 
     private final ReplicatedLog log;
     private final Deque<Pending> queue = new ArrayDeque<>();
     private long queuedBytes;
-    private boolean isAppending;
+    private int inFlightCount;
 
     MutationBatcher(ReplicatedLog log) {
         this.log = log;
@@ -41,10 +43,10 @@ final class MutationBatcher {
             }
             queue.add(pending);
             queuedBytes += pending.byteCount();
-            if (isAppending) {
+            if (inFlightCount == MAX_ENTRIES_IN_FLIGHT) {
                 return pending.reply();
             }
-            isAppending = true;
+            inFlightCount++;
         }
         appendEntry();
         return pending.reply();
@@ -61,7 +63,7 @@ final class MutationBatcher {
             }
             queuedBytes -= byteCount;
             if (batch.isEmpty()) {
-                isAppending = false;
+                inFlightCount--;
                 return;
             }
         }

@@ -48,11 +48,11 @@ public final class PrimaryProtocol {
     public static final RpcMethod<LogRequest, LogResponse> POLL_STATE =
             new RpcMethod<>("simulator.pollState", Lane.CONTROL, LOG_REQUEST, LOG_RESPONSE);
 
-    /** Returns the next events when there are any. */
-    public static final RpcMethod<LogRequest, LogResponse> POLL_EVENTS =
-            new RpcMethod<>("simulator.pollEvents", Lane.FEED, LOG_REQUEST, LOG_RESPONSE);
+    /** Returns the events after those of the session's previous poll, when there are any. */
+    public static final RpcMethod<EventPoll, LogResponse> POLL_EVENTS = new RpcMethod<>(
+            "simulator.pollEvents", Lane.FEED, new Codec<>(EventPoll::writeTo, EventPoll::readFrom), LOG_RESPONSE);
 
-    /** Equals {@link #POLL_EVENTS}, on the connection for cursors that are catching up. */
+    /** Returns the next events, on the connection for cursors that are catching up. */
     public static final RpcMethod<LogRequest, LogResponse> READ_EVENTS =
             new RpcMethod<>("simulator.readEvents", Lane.BULK, LOG_REQUEST, LOG_RESPONSE);
 
@@ -90,6 +90,17 @@ public final class PrimaryProtocol {
         }
     }
 
+    /** One of a router's pipelined polls. */
+    public record EventPoll(long sessionId, LogRequest request) {
+        void writeTo(BinaryWriter writer) {
+            request.writeTo(writer.writeLong(sessionId));
+        }
+
+        static EventPoll readFrom(BinaryReader reader) {
+            return new EventPoll(reader.readLong(), LogRequest.readFrom(reader));
+        }
+    }
+
     /** A {@link LogHead} whose {@code state} is null if the router has it, and consecutive batches up to that head. */
     public record LogResponse(
             long entryIndex,
@@ -97,6 +108,13 @@ public final class PrimaryProtocol {
             long truncatedIndex,
             List<EventBatch> batches,
             @Nullable SourceState state) {
+        /** Returns the index of the last event that is in the response or truncated. */
+        public long getLastIndex() {
+            return batches.isEmpty()
+                    ? truncatedIndex
+                    : batches.get(batches.size() - 1).lastIndex();
+        }
+
         static LogResponse create(LogRequest request, LogHead head, List<EventBatch> batches) {
             boolean isTruncated = request.afterIndex() < head.truncatedIndex()
                     || (!batches.isEmpty() && batches.get(0).firstIndex() > request.afterIndex() + 1);

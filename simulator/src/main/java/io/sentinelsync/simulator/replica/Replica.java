@@ -1,5 +1,9 @@
 package io.sentinelsync.simulator.replica;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.raft.ReplicatedLog;
@@ -8,6 +12,7 @@ import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.simulator.CommitPage;
 import io.sentinelsync.simulator.SimulatorConfig;
 import io.sentinelsync.simulator.SimulatorError;
 import io.sentinelsync.simulator.SourceBehavior;
@@ -15,11 +20,13 @@ import io.sentinelsync.simulator.query.Filter;
 import io.sentinelsync.simulator.query.OverlayPage;
 import io.sentinelsync.simulator.query.SeededDocuments;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.CounterValues;
+import io.sentinelsync.simulator.replica.PrimaryProtocol.EventPoll;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogRequest;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogResponse;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.PageRequest;
 import io.sentinelsync.simulator.replica.SourceState.StoredCollection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +47,10 @@ public final class Replica implements AutoCloseable {
     private final Executor workers;
     private final HeadWaiters waiters = new HeadWaiters();
     private final Throttle throttle = new Throttle(System.nanoTime());
+    /** The index at which the next poll of each session starts. */
+    private final Cache<Long, CompletableFuture<Long>> pollSessions =
+            CacheBuilder.newBuilder().expireAfterAccess(Duration.ofSeconds(10)).build();
+
     private final SourceStateMachine stateMachine;
     private final RaftHost host;
     private final ReplicatedLog log;
@@ -87,7 +98,7 @@ public final class Replica implements AutoCloseable {
                 request -> waiters.awaitHead(
                                 stateMachine::getHead, head -> head.state().version() > request.stateVersion())
                         .thenApply(done -> LogResponse.create(request, stateMachine.getHead(), List.of())));
-        register(PrimaryProtocol.POLL_EVENTS, this::pollEvents);
+        register(PrimaryProtocol.POLL_EVENTS, this::continueSession);
         register(PrimaryProtocol.READ_EVENTS, this::pollEvents);
         register(PrimaryProtocol.READ_PAGE, request -> CompletableFuture.supplyAsync(() -> readPage(request), workers));
         register(
@@ -97,7 +108,10 @@ public final class Replica implements AutoCloseable {
         register(
                 PrimaryProtocol.READ_COMMITS,
                 afterIndex -> commitBarrier()
-                        .thenApplyAsync(done -> stateMachine.getStore().readCommits(afterIndex), workers));
+                        .thenApplyAsync(
+                                done -> CommitPage.compressPage(
+                                        stateMachine.getStore().readCommits(afterIndex)),
+                                workers));
         register(
                 PrimaryProtocol.READ_COUNTERS,
                 request -> commitBarrier()
@@ -124,6 +138,17 @@ public final class Replica implements AutoCloseable {
         long delayNanos =
                 throttle.reserveWrite(mutation, getBehavior().documentWriteLimitPerSecond(), System.nanoTime());
         return Delays.runAfter(rpc.getEventLoops(), delayNanos, () -> batcher.submitMutation(mutation));
+    }
+
+    private CompletableFuture<LogResponse> continueSession(EventPoll poll) {
+        LogRequest request = poll.request();
+        CompletableFuture<LogResponse> response = requireNonNullElse(
+                        pollSessions.getIfPresent(poll.sessionId()), CompletableFuture.completedFuture(0L))
+                .thenCompose(sentIndex ->
+                        pollEvents(new LogRequest(Math.max(sentIndex, request.afterIndex()), request.stateVersion())));
+        pollSessions.put(
+                poll.sessionId(), response.handle((sent, failure) -> failure == null ? sent.getLastIndex() : 0L));
+        return response;
     }
 
     private CompletableFuture<LogResponse> pollEvents(LogRequest request) {

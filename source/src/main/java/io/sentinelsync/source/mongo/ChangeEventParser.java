@@ -44,6 +44,7 @@ final class ChangeEventParser {
         BsonScanner namespace = null;
         BsonScanner documentKey = null;
         Bytes postImage = null;
+        boolean isExcluded = false;
         var field = new BsonScanner(event);
         while (field.nextElement()) {
             if (field.hasName("_id")) {
@@ -54,8 +55,9 @@ final class ChangeEventParser {
                 namespace = field.scanChildren();
             } else if (field.hasName("documentKey")) {
                 documentKey = field.scanChildren();
-            } else if (field.hasName("fullDocument") && field.getType() == BsonType.DOCUMENT) {
-                postImage = field.getValue();
+            } else if (field.hasName("fullDocument")) {
+                postImage = field.getType() == BsonType.DOCUMENT ? field.getValue() : null;
+                isExcluded = field.getType() == BsonType.BOOLEAN;
             }
         }
         if (effect == Effect.OTHER || token == null || namespace == null || documentKey == null) {
@@ -68,7 +70,7 @@ final class ChangeEventParser {
                 && !(collection.text().equals(SentinelStore.COLLECTION) && id.hasString(SentinelStore.DOCUMENT_ID))) {
             return null;
         }
-        if (effect == Effect.WRITE && postImage == null) {
+        if (effect == Effect.WRITE && postImage == null && !isExcluded) {
             return createDiscontinuity(event, "The post-image of an event was not stored or has expired");
         }
         Bytes document = effect == Effect.WRITE ? postImage : null;

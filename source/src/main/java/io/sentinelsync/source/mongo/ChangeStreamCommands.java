@@ -8,20 +8,16 @@ import io.sentinelsync.source.SentinelStore;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.bson.BsonArray;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
-import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the aggregate command that opens a change stream. */
 final class ChangeStreamCommands {
     private static final Pattern REGEX_METACHARACTER = Pattern.compile("[\\\\^$.|?*+()\\[\\]{}]");
-
-    /** Leaves out updateDescription, which can double an event's size and take it above the 16 MiB limit. */
-    private static final BsonDocument PROJECTION =
-            RawBsonDocument.parse("{$project: {operationType: 1, ns: 1, documentKey: 1, fullDocument: 1}}");
 
     private ChangeStreamCommands() {}
 
@@ -42,7 +38,7 @@ final class ChangeStreamCommands {
         var pipeline = new BsonArray(List.of(
                 new BsonDocument("$changeStream", options),
                 new BsonDocument("$match", createEventQuery(dialect, new BsonString(database), filter)),
-                PROJECTION));
+                new BsonDocument("$project", createProjection(filter))));
         return new BsonDocument("aggregate", new BsonInt32(1))
                 .append("pipeline", pipeline)
                 .append("cursor", new BsonDocument("batchSize", new BsonInt32(0)))
@@ -67,5 +63,21 @@ final class ChangeStreamCommands {
                                 new BsonDocument("to.coll", isSelected),
                                 BsonDocument.parse("{operationType: {$in: ['dropDatabase', 'invalidate']}}"))));
         };
+    }
+
+    /**
+     * Leaves out updateDescription, which can double an event's size and take it above the 16 MiB limit, and replaces a
+     * post-image that fails its filter with {@code false}.
+     */
+    private static BsonDocument createProjection(CollectionFilter filter) {
+        BsonDocument projection = BsonDocument.parse("{operationType: 1, ns: 1, documentKey: 1, fullDocument: 1}");
+        if (!filter.documentFilters().isEmpty()) {
+            var arguments = new BsonArray(List.of(
+                    ExclusionExpression.translateFilters(filter.documentFilters()),
+                    BsonBoolean.FALSE,
+                    new BsonString("$fullDocument")));
+            projection.put("fullDocument", new BsonDocument("$cond", arguments));
+        }
+        return projection;
     }
 }

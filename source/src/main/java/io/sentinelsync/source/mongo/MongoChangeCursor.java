@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import com.mongodb.MongoCommandException;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.ChangeCursor;
@@ -52,16 +53,7 @@ final class MongoChangeCursor implements ChangeCursor {
     }
 
     synchronized void openStream(StreamId streamId, @Nullable ResumeToken resumeAfter) {
-        Dialect dialect = catalog.getDialect();
-        String database = session.getDatabase();
-        try {
-            serverCursor = new ServerCursor(
-                    session,
-                    dialect == Dialect.DOCUMENTDB ? PinnedSession.ADMIN_DATABASE : database,
-                    ChangeStreamCommands.createAggregate(dialect, database, streamId, filter, resumeAfter));
-        } catch (SourceException e) {
-            throw DriverErrors.translateChangeStreamError(e, resumeAfter != null);
-        }
+        serverCursor = createServerCursor(streamId, filter, resumeAfter);
     }
 
     @Override
@@ -81,6 +73,27 @@ final class MongoChangeCursor implements ChangeCursor {
     public void close() {
         if (closed.compareAndSet(false, true)) {
             cleaner.execute(this::releaseResources);
+        }
+    }
+
+    private ServerCursor createServerCursor(
+            StreamId streamId, CollectionFilter selection, @Nullable ResumeToken resumeAfter) {
+        Dialect dialect = catalog.getDialect();
+        String database = session.getDatabase();
+        try {
+            return new ServerCursor(
+                    session,
+                    dialect == Dialect.DOCUMENTDB ? PinnedSession.ADMIN_DATABASE : database,
+                    ChangeStreamCommands.createAggregate(dialect, database, streamId, selection, resumeAfter));
+        } catch (SourceException e) {
+            if (e.getCause() instanceof MongoCommandException
+                    && !selection.documentFilters().isEmpty()) {
+                // Azure does not document which expressions a change stream supports. Its refusal is not a lost
+                // position.
+                return createServerCursor(
+                        streamId, CollectionFilter.of(filter.names(), filter.prefixes()), resumeAfter);
+            }
+            throw DriverErrors.translateChangeStreamError(e, resumeAfter != null);
         }
     }
 

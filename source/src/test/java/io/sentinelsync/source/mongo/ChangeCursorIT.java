@@ -83,6 +83,27 @@ class ChangeCursorIT extends MongoSourceFixture {
                 .containsExactly(2L, 3L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void omitsExcludedPostImagesUnlessSourceRejectsExpression(boolean isRejected) {
+        MongoCollection<BsonDocument> orders = server.createCollection(database, "orders");
+        if (isRejected) {
+            injectFailure("aggregate", 1, "errorCode: 115");
+        }
+        try (ChangeCursor cursor = source.openCursor(
+                STREAM, FILTER.withDocumentFilters(name -> BsonDocument.parse("{n: {$lt: 2}}")), null)) {
+            orders.insertOne(FIRST_ID);
+            orders.updateOne(FIRST_ID, INCREMENT);
+            orders.updateOne(FIRST_ID, INCREMENT);
+
+            assertThat(fetchEvents(cursor, 3))
+                    .containsExactly(
+                            createChange("orders", "{_id: 1}"),
+                            createChange("orders", "{_id: 1, n: 1}"),
+                            createChange("orders", isRejected ? "{_id: 1, n: 2}" : null));
+        }
+    }
+
     @Test
     void deliversUpdateOfWhole15MegabyteDocument() {
         MongoCollection<BsonDocument> orders = server.createCollection(database, "orders");
