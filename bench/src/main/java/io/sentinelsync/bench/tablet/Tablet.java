@@ -228,7 +228,8 @@ public final class Tablet {
         double limitMillis = Math.min(
                 (double) getClient().backoffMaxMillis(),
                 Math.scalb((double) getClient().backoffInitialMillis(), earlierFailureCount));
-        eventLoop.schedule(retry, Math.round(random.nextDouble() * limitMillis * 1000), TimeUnit.MICROSECONDS);
+        double delayMillis = Math.max((double) getClient().backoffMinMillis(), random.nextDouble() * limitMillis);
+        eventLoop.schedule(retry, Math.round(delayMillis * 1000), TimeUnit.MICROSECONDS);
     }
 
     void completeCheckpoint(long arrivalMicros) throws ViolationException {

@@ -85,6 +85,7 @@ public record Workload(
             long requestTimeoutMillis,
             long backoffInitialMillis,
             long backoffMaxMillis,
+            long backoffMinMillis,
             double duplicateRequestProbability,
             boolean acceptsGzip) {}
 

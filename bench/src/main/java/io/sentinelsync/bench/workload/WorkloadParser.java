@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses, validates and scales a workload file. */
 final class WorkloadParser {
     private static final int SCHEMA_VERSION = 1;
-    private static final Client DEFAULT_CLIENT = new Client(30_000, 100, 5_000, 0, false);
+    private static final Client DEFAULT_CLIENT = new Client(30_000, 100, 5_000, 0, 0, false);
 
     private final YamlValue root;
     private final Overrides overrides;
@@ -214,6 +214,7 @@ final class WorkloadParser {
                 client.readField("request_timeout_ms", asMillis, DEFAULT_CLIENT.requestTimeoutMillis()),
                 client.readField("backoff_initial_ms", asMillis, DEFAULT_CLIENT.backoffInitialMillis()),
                 client.readField("backoff_max_ms", asMillis, DEFAULT_CLIENT.backoffMaxMillis()),
+                client.readField("backoff_min_ms", asMillis, DEFAULT_CLIENT.backoffMinMillis()),
                 client.readField("duplicate_request_probability", YamlValue::asFraction, 0.0),
                 client.readField("accept_gzip", YamlValue::asBoolean, false));
     }

@@ -119,7 +119,7 @@ interface Expression {
                     BsonValue value = arguments.get(0).evaluateOrNull(document);
                     return BsonBoolean.valueOf(Iterables.any(
                             arguments.get(1).evaluateOrNull(document).asArray(),
-                            element -> value.isString() && element.isString()
+                            element -> (value.isString() && element.isString())
                                     ? value.equals(element)
                                     : Values.compareValues(value, element) == 0));
                 };
