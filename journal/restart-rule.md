@@ -49,4 +49,3 @@ and 5 members:
 
 - Witnesses compare indexes, not terms, so a longer uncommitted suffix can hide a loss. The unverified flag is still set.
 - A start reads the retained log twice, once to verify and once in Ratis.
-- From reading its source, Ratis's log close can deadlock with a cache eviction that starts at the same moment. It was not observed.

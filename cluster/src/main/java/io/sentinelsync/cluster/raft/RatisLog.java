@@ -408,7 +408,7 @@ final class RatisLog implements ReplicatedLog {
                 : operation.apply(member.getLeaderOperations());
     }
 
-    private RatisMember getRunningMember() {
+    RatisMember getRunningMember() {
         RatisMember member = lifecycle.getMember();
         if (member == null || !member.isRunning()) {
             throw createRecoveringError();

@@ -198,6 +198,12 @@ final class StateMachineAdapter extends BaseStateMachine {
         }
     }
 
+    /** Ratis calls this before it closes the log, also when it closes the server by itself. */
+    @Override
+    public void close() {
+        CacheEviction.stopThread(member.getDivision().getRaftLog());
+    }
+
     private long findLeadingTerm() {
         DivisionInfo info = member.getDivision().getInfo();
         long term = info.getCurrentTerm();
