@@ -75,7 +75,9 @@ final class InboundHandler {
             if (division.getInfo().isCandidate()) {
                 transport.cancelCalls();
             }
-            member.getElectionTimer().restartTimer();
+            member.getElectionTimer()
+                    .recordLeaderMessage(
+                            request.header().sender().id(), request.body().getLeaderTerm());
             group.setUnverified(request.unverified());
             member.setReplicatedIndex(request.replicatedIndex());
         }
@@ -121,8 +123,13 @@ final class InboundHandler {
                 .clearLastEntry()
                 .clearShouldShutdown()
                 .build();
-        if (reply.getServerReply().getSuccess()) {
-            member.getElectionTimer().restartTimer();
+        RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        if (request.getPreVote()
+                && reply.getServerReply().getSuccess()
+                && !member.getElectionTimer().admitPreVote(candidate)) {
+            reply = reply.toBuilder()
+                    .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
+                    .build();
         }
         return new RaftProtocol.VoteReply(group.isUnverified(), reply);
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -69,8 +70,8 @@ final class RatisHost implements RaftHost {
                 RaftProtocol.INSTALL_SNAPSHOT,
                 request -> getLog(request.header()).handleInstall(request));
         rpc.register(RaftProtocol.PROBE, this::handleProbe);
-        timer.scheduleWithFixedDelay(
-                () -> listOpenLogs().forEach(RatisLog::onTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                timer, () -> listOpenLogs().forEach(RatisLog::onTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -50,6 +50,14 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        // A voter counts a granted pre-vote as a message from its leader, and would then refuse the ElectionTimer's.
+        if (request.getPreVote() && member.getElectionTimer().isActive()) {
+            throw new IOException("The election timer starts this election");
+        }
+        return sendVoteRequest(request);
+    }
+
+    RequestVoteReplyProto sendVoteRequest(RequestVoteRequestProto request) throws IOException {
         if (!member.mayCampaign()) {
             throw new IOException("This member does not campaign until it has caught up");
         }
