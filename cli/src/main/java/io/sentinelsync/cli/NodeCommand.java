@@ -7,6 +7,7 @@ import ch.qos.logback.core.OutputStreamAppender;
 import io.sentinelsync.bench.cluster.AdminClient;
 import io.sentinelsync.bench.cluster.LocalCluster;
 import io.sentinelsync.cluster.ClusterError;
+import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.server.ServiceNode;
@@ -110,8 +111,18 @@ final class NodeCommand implements Callable<Integer> {
                         .noneMatch(node -> node.path("id").asText().equals(nodeId)));
     }
 
+    /** After an error, such as a thread that cannot start, the node would answer heartbeats without doing its work. */
+    private static void handleUncaughtFailure(Thread thread, Throwable failure) {
+        if (failure instanceof Error) {
+            haltOnFailure(failure);
+        }
+        LoggerFactory.getLogger(NodeCommand.class)
+                .error("{}: thread={} failed.", CoreError.INTERNAL_ERROR, thread.getName(), failure);
+    }
+
     private static int runNode(NodeConfig config) throws InterruptedException {
         configureLogging(config.log());
+        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtFailure);
         ServiceNode node = ServiceNode.start(config, NodeCommand::haltOnFailure);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             CompletableFuture.runAsync(node::close)

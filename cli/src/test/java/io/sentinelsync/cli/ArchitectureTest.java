@@ -2,10 +2,13 @@ package io.sentinelsync.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.sentinelsync.cluster.PeriodicTasks;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -56,6 +59,21 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(
                         "io.netty..", "org.rocksdb..", "com.mongodb..", "java.nio.file..", "..cluster.rpc..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void periodicTasksSurviveFailures() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("..bench..")
+                .and()
+                .doNotBelongToAnyOf(PeriodicTasks.class)
+                .should()
+                .callMethodWhere(DescribedPredicate.describe(
+                        "repeats a task on an executor",
+                        call -> call.getName().matches("schedule(WithFixedDelay|AtFixedRate)")
+                                && call.getTargetOwner().isAssignableTo(ScheduledExecutorService.class)))
                 .check(CLASSES);
     }
 

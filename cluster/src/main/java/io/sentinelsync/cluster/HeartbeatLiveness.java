@@ -54,7 +54,8 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         this.settings = settings;
         this.rpc = rpc;
         this.metadata = metadata;
-        timer = rpc.getEventLoops().scheduleWithFixedDelay(this::sendHeartbeats, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(), this::sendHeartbeats, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
         rpc.register(HEARTBEAT, heartbeat -> {
             long clusterId = metadata.getClusterId();
             if (clusterId == 0) {

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -118,8 +119,8 @@ public final class GatewayService implements AutoCloseable {
         address = new Address(settings.listen().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
 
         subscription = cluster.getMetadata().subscribe(this::applyMetadata);
-        ticker = threads.eventLoops.scheduleWithFixedDelay(
-                this::tick, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);
+        ticker = PeriodicTasks.scheduleTask(
+                threads.eventLoops, this::tick, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);
         registerGauge("ready", statistics -> statistics.ready() ? 1 : 0);
         registerGauge("connections", GatewayStatistics::connectionCount);
         registerGauge("pending.requests", GatewayStatistics::pendingRequestCount);

@@ -3,6 +3,7 @@ package io.sentinelsync.replicator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -67,7 +68,7 @@ final class LeaderTerm implements AutoCloseable {
         meters = new StreamMeters(
                 cluster.getMeterRegistry(), stream, member::getState, this::getHealth, () -> diskBytes);
         supervision =
-                executor.scheduleWithFixedDelay(this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
+                PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
     }
 
     StreamHealth getHealth() {

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.FeedServer;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -78,7 +79,7 @@ public final class ReplicatorService implements AutoCloseable {
         findStoredStreams();
         registerHandlers(cluster.getRpc());
         // The timer retries deletions that metadata could not confirm, and finds corrupted indexes.
-        executor.scheduleWithFixedDelay(this::queueReconciliation, 1, 1, SECONDS);
+        PeriodicTasks.scheduleTask(executor, this::queueReconciliation, 1, 1, SECONDS);
         subscription = cluster.getMetadata().subscribe(snapshot -> queueReconciliation());
     }
 

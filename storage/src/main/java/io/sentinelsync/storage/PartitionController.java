@@ -1,6 +1,7 @@
 package io.sentinelsync.storage;
 
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
@@ -72,7 +73,8 @@ public final class PartitionController implements AutoCloseable {
     }
 
     private void scheduleStep(Runnable step, Duration interval) {
-        executor.scheduleWithFixedDelay(
+        PeriodicTasks.scheduleTask(
+                executor,
                 () -> {
                     try {
                         if (context.isCoordinator()) {

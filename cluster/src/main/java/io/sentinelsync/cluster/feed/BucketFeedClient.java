@@ -2,6 +2,7 @@ package io.sentinelsync.cluster.feed;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.cluster.feed.FeedProtocol.Open;
 import io.sentinelsync.cluster.feed.FeedProtocol.Push;
@@ -98,12 +99,12 @@ final class BucketFeedClient implements BucketFeed {
         this.receivers = receivers;
         this.executor = executor;
         this.listener = listener;
-        timer = rpc.getEventLoops()
-                .scheduleWithFixedDelay(
-                        () -> executor.execute(this::handleTick),
-                        0,
-                        FeedProtocol.HEARTBEAT_INTERVAL.toMillis(),
-                        TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(),
+                () -> executor.execute(this::handleTick),
+                0,
+                FeedProtocol.HEARTBEAT_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
     }
 
     @Override

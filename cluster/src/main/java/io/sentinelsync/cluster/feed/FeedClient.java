@@ -1,6 +1,7 @@
 package io.sentinelsync.cluster.feed;
 
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.rpc.Rpc;
@@ -40,8 +41,8 @@ public final class FeedClient implements Feeds, AutoCloseable {
             receivers.getOrDefault(push.subscriptionId(), unused -> {}).accept(push);
             return CompletableFuture.completedFuture(true);
         });
-        timer = rpc.getEventLoops()
-                .scheduleWithFixedDelay(() -> flushedIndexes.forEach(this::sendFlushReport), 2, 2, TimeUnit.SECONDS);
+        timer = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(), () -> flushedIndexes.forEach(this::sendFlushReport), 2, 2, TimeUnit.SECONDS);
     }
 
     public static FeedClient start(ClusterContext context) {

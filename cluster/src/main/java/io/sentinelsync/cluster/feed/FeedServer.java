@@ -2,6 +2,7 @@ package io.sentinelsync.cluster.feed;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.FeedProtocol.FlushReport;
 import io.sentinelsync.cluster.feed.FeedProtocol.Update;
 import io.sentinelsync.cluster.rpc.Rpc;
@@ -52,12 +53,12 @@ public final class FeedServer implements AutoCloseable {
         registerCommand(FeedProtocol.OPEN, open -> open.filter().streamId(), FeedPublisher::openSubscription);
         registerCommand(FeedProtocol.UPDATE, Update::streamId, FeedPublisher::updateSubscription);
         long intervalMillis = FeedProtocol.HEARTBEAT_INTERVAL.toMillis();
-        timer = rpc.getEventLoops()
-                .scheduleWithFixedDelay(
-                        () -> publishers.values().forEach(FeedPublisher::handleTick),
-                        intervalMillis,
-                        intervalMillis,
-                        TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(),
+                () -> publishers.values().forEach(FeedPublisher::handleTick),
+                intervalMillis,
+                intervalMillis,
+                TimeUnit.MILLISECONDS);
     }
 
     public static FeedServer start(ClusterContext context) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -44,7 +45,7 @@ public final class PlacementController implements AutoCloseable {
         this.health = health;
         reconciler = new GroupReconciler(context, health, settleTime);
         subscription = context.getMetadata().subscribe(snapshot -> executor.execute(this::runStep));
-        executor.scheduleWithFixedDelay(this::runStep, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(executor, this::runStep, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

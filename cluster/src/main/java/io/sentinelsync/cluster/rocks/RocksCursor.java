@@ -3,6 +3,7 @@ package io.sentinelsync.cluster.rocks;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
@@ -11,17 +12,19 @@ import org.rocksdb.Snapshot;
 /** Iterates in key order over the state at its creation. Not thread-safe. The store cannot close before it does. */
 public final class RocksCursor implements AutoCloseable {
     private final RocksStore store;
-    private final ReadOptions options = new ReadOptions();
+    private final ReadOptions options;
     private final @Nullable Slice upperBound;
     private final RocksIterator iterator;
 
     RocksCursor(RocksStore store, @Nullable Snapshot snapshot, ColumnFamilyHandle handle, byte @Nullable [] endKey) {
         this.store = store;
+        RocksDB database = store.acquireDatabase();
+        options = new ReadOptions();
         upperBound = endKey == null ? null : new Slice(endKey);
         if (upperBound != null) {
             options.setIterateUpperBound(upperBound);
         }
-        iterator = store.acquireDatabase().newIterator(handle, options.setSnapshot(snapshot));
+        iterator = database.newIterator(handle, options.setSnapshot(snapshot));
     }
 
     /** Moves to the first key that is at least {@code key}. */

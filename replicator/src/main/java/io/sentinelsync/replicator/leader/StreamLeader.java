@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.raft.RaftError;
 import io.sentinelsync.cluster.raft.ReplicatedLog;
@@ -88,7 +89,8 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
                 random,
                 this,
                 System.nanoTime());
-        Future<?> timer = executor.scheduleWithFixedDelay(
+        Future<?> timer = PeriodicTasks.scheduleTask(
+                executor,
                 () -> callProtocol((unused, nowNanos) -> handleTimer(nowNanos)),
                 0,
                 StreamProtocol.TIMER_PERIOD.toNanos(),

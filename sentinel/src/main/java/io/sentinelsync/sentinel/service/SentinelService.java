@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Gauge;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -65,8 +66,8 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
                 request -> CompletableFuture.completedFuture(writer.isHealthy() && store.isReachable()));
         subscription = metadata.subscribe(this::updateCandidates);
         long intervalNanos = settings.heartbeatInterval().toNanos();
-        heartbeatTask = rpc.getEventLoops()
-                .scheduleWithFixedDelay(this::sendHeartbeats, intervalNanos, intervalNanos, NANOSECONDS);
+        heartbeatTask = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(), this::sendHeartbeats, intervalNanos, intervalNanos, NANOSECONDS);
     }
 
     public static SentinelService start(ClusterContext context, SentinelStore store, SentinelSettings settings) {

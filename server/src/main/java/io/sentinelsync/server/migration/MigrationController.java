@@ -2,6 +2,7 @@ package io.sentinelsync.server.migration;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
@@ -49,7 +50,7 @@ public final class MigrationController implements AutoCloseable {
         this.context = context;
         this.feeds = feeds;
         this.sentinelStore = sentinelStore;
-        executor.scheduleWithFixedDelay(this::advanceRuleSets, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(executor, this::advanceRuleSets, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

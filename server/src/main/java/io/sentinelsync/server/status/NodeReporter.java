@@ -6,6 +6,7 @@ import com.google.common.collect.EvictingQueue;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -77,12 +78,12 @@ public final class NodeReporter implements AutoCloseable {
                         metadata ->
                                 metadata.getSnapshot().list(StreamRecord.TABLE).size());
         long intervalMillis = LoadSample.INTERVAL_SECONDS * 1000L;
-        timer = rpc.getEventLoops()
-                .scheduleAtFixedRate(
-                        this::recordSample,
-                        intervalMillis - System.currentTimeMillis() % intervalMillis,
-                        intervalMillis,
-                        TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleAtFixedRate(
+                rpc.getEventLoops(),
+                this::recordSample,
+                intervalMillis - System.currentTimeMillis() % intervalMillis,
+                intervalMillis,
+                TimeUnit.MILLISECONDS);
     }
 
     public boolean isReady() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.raft.ReplicatedLog;
@@ -75,7 +76,8 @@ public final class Replica implements AutoCloseable {
         log = host.openLog(GROUP_ID, members, true, stateMachine);
         batcher = new MutationBatcher(log);
         long pollMillis = PrimaryProtocol.POLL_INTERVAL.toMillis();
-        rpc.getEventLoops().scheduleWithFixedDelay(waiters::releaseAll, pollMillis, pollMillis, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(), waiters::releaseAll, pollMillis, pollMillis, TimeUnit.MILLISECONDS);
         registerMethods();
     }
 

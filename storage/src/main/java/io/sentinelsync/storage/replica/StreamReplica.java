@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.replica;
 
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.FeedError;
 import io.sentinelsync.cluster.rocks.RocksError;
 import io.sentinelsync.cluster.rocks.RocksStore;
@@ -43,8 +44,8 @@ public final class StreamReplica {
         executor =
                 Executors.newSingleThreadScheduledExecutor(ReplicaEnvironment.createThreadFactory(streamId.toString()));
         submitTask(() -> openStore(true));
-        executor.scheduleWithFixedDelay(
-                () -> runGuarded(this::reconcileStore), 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                executor, () -> runGuarded(this::reconcileStore), 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Acts on a metadata change before the next tick. */
