@@ -101,7 +101,8 @@ public final class BinaryWriter {
         return toBytes().toArray();
     }
 
-    private void reserveBytes(int count) {
+    /** Makes room for {@code count} more bytes, which spares a large message the copies of repeated growth. */
+    public void reserveBytes(int count) {
         if (count > buffer.length - size) {
             buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, count), buffer.length * 2));
         }

@@ -20,6 +20,7 @@ public record FeedEntry(StreamHead head, List<Operation> operations, List<Observ
     }
 
     public void writeTo(BinaryWriter writer) {
+        writer.reserveBytes(estimateSize());
         head.writeTo(writer);
         writer.writeList(operations, Operation::writeTo).writeList(requests, ObservedRequest::writeTo);
     }

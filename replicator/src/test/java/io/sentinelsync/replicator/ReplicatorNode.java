@@ -70,11 +70,11 @@ final class ReplicatorNode implements AutoCloseable {
         }
 
         @Override
-        public List<ChangeEvent> fetchBatch() {
+        public List<ChangeEvent> fetchBatch(long targetBytes) {
             if (!isSourceReachable) {
                 throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has cut the connection.");
             }
-            return cursor.fetchBatch();
+            return cursor.fetchBatch(targetBytes);
         }
 
         @Override

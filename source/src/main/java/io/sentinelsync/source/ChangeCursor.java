@@ -8,7 +8,12 @@ public interface ChangeCursor extends AutoCloseable {
      * Returns the next events in commit order as soon as there is one, or an empty list after about 250 ms. Documents
      * are views of one reply of up to 16 MiB; keys and tokens are copies.
      */
-    List<ChangeEvent> fetchBatch();
+    default List<ChangeEvent> fetchBatch() {
+        return fetchBatch(Long.MAX_VALUE);
+    }
+
+    /** Like {@link #fetchBatch()}, with a reply of about {@code targetBytes} if events keep their recent size. */
+    List<ChangeEvent> fetchBatch(long targetBytes);
 
     /** Never blocks or fails. Any thread may call it; a fetch in progress still runs until its reply or timeout. */
     @Override

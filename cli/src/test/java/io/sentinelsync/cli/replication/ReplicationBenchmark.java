@@ -11,9 +11,11 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.Updates;
+import io.sentinelsync.bench.cluster.ClusterDescriptor.ServiceNode;
 import io.sentinelsync.bench.cluster.LocalCluster;
 import io.sentinelsync.bench.cluster.LocalClusterSettings;
 import io.sentinelsync.bench.cluster.LocalClusterSettings.ProcessOptions;
+import io.sentinelsync.cli.Main;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.simulator.BaseData;
 import io.sentinelsync.simulator.Fault;
@@ -22,13 +24,19 @@ import io.sentinelsync.simulator.RandomValue;
 import io.sentinelsync.simulator.SeededCollection;
 import io.sentinelsync.simulator.SimulatorControl;
 import io.sentinelsync.simulator.SourceBehavior;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.bson.Document;
 import picocli.CommandLine;
@@ -36,14 +44,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Measures snapshot, catch-up, re-snapshot and takeover on a local cluster with 1 KB documents. Each phase ends when every
- * stream has committed it, and checks the number of operations in the log.
+ * Measures snapshot, catch-up, re-snapshot and takeover on a local cluster. A phase ends when every storage copy has applied
+ * it. The number of operations is checked after each phase, and every stored row against the source at the end.
  */
 @Command(name = "ReplicationBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class ReplicationBenchmark implements Runnable {
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
-    private static final int DOCUMENT_BYTES = 1000;
-    private static final int DOCUMENTS_PER_OWNER = 100;
+    private static final int COPY_COUNT = 3;
     private static final int UPDATES_PER_REQUEST = 1000;
 
     @Option(names = "--directory", required = true, description = "A new directory for the cluster's files.")
@@ -61,6 +68,18 @@ public final class ReplicationBenchmark implements Runnable {
     @Option(names = "--documents")
     int requestedDocumentCount = 2_000_000;
 
+    @Option(names = "--document-bytes")
+    int documentBytes = 1000;
+
+    @Option(names = "--bucket-rows")
+    int documentsPerOwner = 100;
+
+    @Option(names = "--no-verify", description = "Skips the comparison of stored rows with the source.")
+    boolean skipsVerification;
+
+    @Option(names = "--cores-per-node", description = "Pins each node to its own cores, unless 0.")
+    int coresPerNode;
+
     @Option(names = "--updates", description = "Updates of uniformly drawn documents in each catch-up round.")
     int updateCount = 1_000_000;
 
@@ -73,6 +92,8 @@ public final class ReplicationBenchmark implements Runnable {
     @Option(names = "--jvm-options", split = " ")
     String[] jvmOptions = {"-Xmx2g", "-XX:ActiveProcessorCount=8"};
 
+    private final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private LocalCluster cluster;
     private long documentCount;
     private long expectedOperationCount;
@@ -98,12 +119,15 @@ public final class ReplicationBenchmark implements Runnable {
             for (int round = 0; round < takeoverCount; round++) {
                 measureTakeover();
             }
+            if (!skipsVerification) {
+                verifyStreams();
+            }
         }
     }
 
     private LocalClusterSettings createSettings() {
-        int ownersPerRegion = requestedDocumentCount / DOCUMENTS_PER_OWNER / streamCount;
-        documentCount = (long) ownersPerRegion * DOCUMENTS_PER_OWNER * streamCount;
+        int ownersPerRegion = requestedDocumentCount / documentsPerOwner / streamCount;
+        documentCount = (long) ownersPerRegion * documentsPerOwner * streamCount;
         Map<String, FieldType> fields = Map.of(
                 "status",
                 FieldType.STRING,
@@ -120,18 +144,33 @@ public final class ReplicationBenchmark implements Runnable {
         var orders = new SeededCollection(
                 "orders",
                 Collections.nCopies(streamCount, ownersPerRegion),
-                DOCUMENTS_PER_OWNER,
-                RandomValue.createConstant(DOCUMENT_BYTES),
+                documentsPerOwner,
+                RandomValue.createConstant(documentBytes),
                 fields,
                 2);
         return new LocalClusterSettings(directory)
                 .setBasePort(basePort)
                 .setNodeCount(nodeCount)
-                .setNodeOptions(index -> ProcessOptions.ofJvmOptions(jvmOptions))
+                .setNodeOptions(this::createNodeOptions)
                 .setSourceNodes(1, 1)
                 .setSourceOptions(index -> ProcessOptions.ofJvmOptions("-Xmx3g", "-XX:ActiveProcessorCount=8"))
-                .setSourceBehavior(SourceBehavior.createDefault().withRetention(0, 2L * updateCount * DOCUMENT_BYTES))
+                .setSourceBehavior(
+                        SourceBehavior.createDefault().withRetention(0, 2L * updateCount * (documentBytes + 500)))
                 .setBaseData(new BaseData(ThreadLocalRandom.current().nextLong(), List.of(orders)));
+    }
+
+    private ProcessOptions createNodeOptions(int index) {
+        String cores = "%d-%d".formatted(index * coresPerNode, (index + 1) * coresPerNode - 1);
+        return new ProcessOptions(
+                coresPerNode == 0 ? List.of() : List.of("taskset", "--cpu-list", cores), List.of(jvmOptions), Map.of());
+    }
+
+    private void verifyStreams() {
+        for (int region = 0; region < streamCount; region++) {
+            int exitCode = new CommandLine(Main.class)
+                    .execute("verify", "region-" + region, "--directory", directory.toString());
+            checkState(exitCode == 0, "The verification of region=%s failed.", region);
+        }
     }
 
     private void deployRules() {
@@ -185,13 +224,13 @@ public final class ReplicationBenchmark implements Runnable {
         long startNanos = System.nanoTime();
         Duration startCpuTime = readCpuTime();
         start.run();
-        JsonNode status = cluster.getAdmin()
-                .waitForStatus(
-                        TIMEOUT,
-                        current -> countOperations(current) >= expectedOperationCount
-                                && listStreams(current)
-                                        .allMatch(stream ->
-                                                stream.path("state").asText().equals("streaming")));
+        JsonNode status = waitForStatus(current -> countOperations(current) >= expectedOperationCount
+                && listStreams(current)
+                        .allMatch(stream -> stream.path("state").asText().equals("streaming")));
+        double committedSeconds = (System.nanoTime() - startNanos) / 1e9;
+        waitForStatus(unused ->
+                readMetric("sentinelsync_storage_applied_operations_total").sum()
+                        >= expectedOperationCount * Math.min(COPY_COUNT, nodeCount));
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         checkState(
                 countOperations(status) == expectedOperationCount,
@@ -199,12 +238,14 @@ public final class ReplicationBenchmark implements Runnable {
                 expectedOperationCount,
                 status);
         System.out.printf(
-                "%-12s %6.2f s %,9.0f documents/s %5.0f MB/s %6.1f us of service CPU per document%n",
+                "%-12s %6.2f s %,9.0f documents/s %5.0f MB/s %6.1f us of service CPU per document, %.0f MB resident, log committed at %.2f s%n",
                 name,
                 seconds,
                 count / seconds,
-                count / seconds * DOCUMENT_BYTES / 1e6,
-                readCpuTime().minus(startCpuTime).toNanos() / 1e3 / count);
+                count / seconds * documentBytes / 1e6,
+                readCpuTime().minus(startCpuTime).toNanos() / 1e3 / count,
+                readMetric("process_resident_memory_bytes").max().orElseThrow() / 1e6,
+                committedSeconds);
     }
 
     private void waitForNextCheckpoint(JsonNode status) {
@@ -216,7 +257,35 @@ public final class ReplicationBenchmark implements Runnable {
     }
 
     private void waitForStreams(Predicate<JsonNode> condition) {
-        cluster.getAdmin().waitForStatus(TIMEOUT, status -> listStreams(status).allMatch(condition));
+        waitForStatus(status -> listStreams(status).allMatch(condition));
+    }
+
+    private JsonNode waitForStatus(Predicate<JsonNode> condition) {
+        var status = CompletableFuture.supplyAsync(() -> cluster.getAdmin().waitForStatus(TIMEOUT, condition));
+        for (ServiceNode node : cluster.getDescriptor().nodes()) {
+            cluster.findProcess(node.id())
+                    .ifPresent(process -> process.onExit()
+                            .thenRun(() -> status.completeExceptionally(new IllegalStateException(
+                                    "A node has exited; see " + cluster.getLogFile(node.id())))));
+        }
+        return status.join();
+    }
+
+    /** Returns each node's value of a metric. */
+    private DoubleStream readMetric(String name) {
+        return cluster.getDescriptor().nodes().stream()
+                .map(node -> HttpRequest.newBuilder(URI.create(node.adminUrl() + "/metrics"))
+                        .header(
+                                "Authorization",
+                                "Bearer " + cluster.getDescriptor().adminToken())
+                        .build())
+                .flatMap(request -> httpClient
+                        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                        .join()
+                        .body()
+                        .lines())
+                .filter(line -> line.startsWith(name))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))));
     }
 
     private Duration readCpuTime() {

@@ -29,10 +29,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Serves the feeds of one stream from one member's applied entries. Thread-safe. */
 public final class FeedPublisher implements AutoCloseable {
-    private static final int READ_BYTES = 8 << 20;
+    private static final int MAX_READ_BYTES = 4 << 20;
     private static final int LEASE_TICKS = 30;
     private static final long LONG_POLL_MILLIS = 300;
 
@@ -44,6 +45,7 @@ public final class FeedPublisher implements AutoCloseable {
     private final FeedSource source;
     private final Executor readExecutor;
     private final Consumer<FeedPublisher> onClose;
+    private final LongSupplier cacheBytes;
     private final RecentEntries recentEntries;
     private final Map<Long, BucketSubscription> subscriptions = new HashMap<>();
     private final Set<BucketSubscription> readingSubscriptions = new HashSet<>();
@@ -57,13 +59,14 @@ public final class FeedPublisher implements AutoCloseable {
             Rpc rpc,
             FeedSource source,
             Executor readExecutor,
-            long cacheBytes,
+            LongSupplier cacheBytes,
             Consumer<FeedPublisher> onClose) {
         this.nodeId = nodeId;
         this.rpc = rpc;
         this.source = source;
         this.readExecutor = readExecutor;
         this.onClose = onClose;
+        this.cacheBytes = cacheBytes;
         this.recentEntries = new RecentEntries(cacheBytes);
         this.head = source.getHead();
     }
@@ -151,6 +154,11 @@ public final class FeedPublisher implements AutoCloseable {
                 unused -> mergeEntries(readEntries(request.after()), request.partitions()), readExecutor);
     }
 
+    /** A storage node holds two batches of every stream, and the member an encoded copy. */
+    private int getReadBytes() {
+        return (int) Math.max(1, Math.min(MAX_READ_BYTES, cacheBytes.getAsLong() / 4));
+    }
+
     private void advanceHead(StreamHead newHead) {
         head = newHead;
         subscriptions.values().forEach(this::sendBacklog);
@@ -169,7 +177,7 @@ public final class FeedPublisher implements AutoCloseable {
                 && subscription.hasWindow()
                 && !readingSubscriptions.contains(subscription)) {
             LogPosition position = subscription.getPosition();
-            List<FeedEntry> cached = recentEntries.getEntries(position, READ_BYTES);
+            List<FeedEntry> cached = recentEntries.getEntries(position, getReadBytes());
             if (!cached.isEmpty()) {
                 cached.forEach(subscription::sendEntry);
             } else if (head.position().index() - position.index() > MAX_BACKLOG_ENTRIES) {
@@ -201,7 +209,7 @@ public final class FeedPublisher implements AutoCloseable {
 
     private List<FeedEntry> readEntries(LogPosition after) {
         synchronized (this) {
-            List<FeedEntry> cached = recentEntries.getEntries(after, READ_BYTES);
+            List<FeedEntry> cached = recentEntries.getEntries(after, getReadBytes());
             if (!cached.isEmpty() || !hasEntriesAfter(after)) {
                 return cached;
             }
@@ -211,7 +219,7 @@ public final class FeedPublisher implements AutoCloseable {
                         "The subscriber is at %s, but the log has %s.".formatted(after, head.position()));
             }
         }
-        return source.readEntries(after, READ_BYTES);
+        return source.readEntries(after, getReadBytes());
     }
 
     private PartitionBatch mergeEntries(List<FeedEntry> entries, BitSet partitions) {

@@ -5,6 +5,7 @@ import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.FeedProtocol.FlushReport;
 import io.sentinelsync.cluster.feed.FeedProtocol.Update;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.NodeId;
@@ -19,6 +20,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Routes feed requests to the publishers of the streams of which this node is a member. */
 public final class FeedServer implements AutoCloseable {
@@ -26,7 +28,7 @@ public final class FeedServer implements AutoCloseable {
 
     private final NodeId nodeId;
     private final Rpc rpc;
-    private final long cacheBytesPerStream;
+    private final LongSupplier cacheBytesPerStream;
     private final Map<StreamId, FeedPublisher> publishers = new ConcurrentHashMap<>();
 
     /** Each subscriber has at most one read in progress, which bounds the queue. */
@@ -35,7 +37,7 @@ public final class FeedServer implements AutoCloseable {
 
     private final ScheduledFuture<?> timer;
 
-    FeedServer(NodeId nodeId, Rpc rpc, long cacheBytesPerStream) {
+    FeedServer(NodeId nodeId, Rpc rpc, LongSupplier cacheBytesPerStream) {
         this.nodeId = nodeId;
         this.rpc = rpc;
         this.cacheBytesPerStream = cacheBytesPerStream;
@@ -61,9 +63,19 @@ public final class FeedServer implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
+    /** Divides a sixteenth of the heap by the number of streams in the cluster, all of which each storage node reads. */
     public static FeedServer start(ClusterContext context) {
+        long cacheBytes = Runtime.getRuntime().maxMemory() / 16;
         return new FeedServer(
-                context.getNodeId(), context.getRpc(), Runtime.getRuntime().maxMemory() / 64);
+                context.getNodeId(),
+                context.getRpc(),
+                () -> cacheBytes
+                        / Math.max(
+                                1,
+                                context.getMetadata()
+                                        .getSnapshot()
+                                        .list(StreamRecord.TABLE)
+                                        .size()));
     }
 
     /** Starts serving {@code source}, whose methods can be called from now on. */

@@ -8,24 +8,32 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** The decoded tail of a stream log, bounded in bytes and age, so that current subscribers never read the disk. */
 final class RecentEntries {
     private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** The decoded objects of an operation, and the index change that shares its array. */
+    private static final int OPERATION_OVERHEAD_BYTES = 256;
+
     private record CachedEntry(FeedEntry entry, int size, long addedAtNanos) {}
 
     private final Map<LogPosition, CachedEntry> entriesByPredecessor = new LinkedHashMap<>();
-    private final long maxBytes;
+    private final LongSupplier maxBytes;
     private long totalBytes;
 
-    RecentEntries(long maxBytes) {
+    RecentEntries(LongSupplier maxBytes) {
         this.maxBytes = maxBytes;
     }
 
     void addEntry(LogPosition predecessor, FeedEntry entry, long nowNanos) {
         evictEntries(nowNanos);
-        var cached = new CachedEntry(entry, entry.estimateSize(), nowNanos);
+        var cached = new CachedEntry(
+                entry,
+                entry.estimateSize()
+                        + OPERATION_OVERHEAD_BYTES * entry.operations().size(),
+                nowNanos);
         entriesByPredecessor.put(predecessor, cached);
         totalBytes += cached.size();
     }
@@ -47,7 +55,7 @@ final class RecentEntries {
         Iterator<CachedEntry> iterator = entriesByPredecessor.values().iterator();
         while (iterator.hasNext()) {
             CachedEntry oldest = iterator.next();
-            if (totalBytes <= maxBytes && nowNanos - oldest.addedAtNanos() <= MAX_AGE_NANOS) {
+            if (totalBytes <= maxBytes.getAsLong() && nowNanos - oldest.addedAtNanos() <= MAX_AGE_NANOS) {
                 return;
             }
             totalBytes -= oldest.size();

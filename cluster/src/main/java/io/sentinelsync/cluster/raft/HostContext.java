@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.LongUnaryOperator;
  *
  * @param pool runs everything that can block
  * @param snapshotLimiter limits the bytes per second of all outgoing snapshots
+ * @param segmentBytes the segment size of a log that is opened now
  * @param acceptsLeadership cleared when the node hands over its groups
  */
 record HostContext(
@@ -22,6 +24,7 @@ record HostContext(
         Consumer<Throwable> onFatalError,
         Executor pool,
         RateLimiter snapshotLimiter,
+        LongSupplier segmentBytes,
         List<LongUnaryOperator> witnesses,
         AtomicBoolean acceptsLeadership) {
 

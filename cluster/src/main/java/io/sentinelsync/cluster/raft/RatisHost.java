@@ -56,6 +56,7 @@ final class RatisHost implements RaftHost {
                 onFatalError,
                 pool,
                 RateLimiter.create(SNAPSHOT_BYTES_PER_SECOND),
+                () -> RatisSettings.computeSegmentBytes(Runtime.getRuntime().maxMemory(), logs.size()),
                 new CopyOnWriteArrayList<>(),
                 new AtomicBoolean(true));
         for (var method : List.of(RaftProtocol.HEARTBEAT, RaftProtocol.APPEND, RaftProtocol.APPEND_BULK)) {

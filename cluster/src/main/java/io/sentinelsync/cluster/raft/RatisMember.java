@@ -46,8 +46,10 @@ final class RatisMember {
         this.group = group;
         adapter = new StateMachineAdapter(this, group, appliedEntry, stateIndex);
         transport = new RatisTransport(this);
-        RaftProperties properties =
-                RatisSettings.createProperties(group.getDirectory().getStorageDirectory(), campaignsFirst);
+        RaftProperties properties = RatisSettings.createProperties(
+                group.getDirectory().getStorageDirectory(),
+                group.getHost().segmentBytes().getAsLong(),
+                campaignsFirst);
         RaftConfigKeys.Rpc.setType(properties, new RatisRpcType());
         var parameters = new Parameters();
         parameters.put(RatisRpcType.TRANSPORT_PARAMETER, transport, RatisTransport.class);

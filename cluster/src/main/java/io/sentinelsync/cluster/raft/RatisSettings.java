@@ -1,5 +1,6 @@
 package io.sentinelsync.cluster.raft;
 
+import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,10 +17,20 @@ final class RatisSettings {
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 250;
     private static final int MAX_ELECTION_TIMEOUT_MILLIS = 700;
 
+    private static final int CACHED_CLOSED_SEGMENT_COUNT = 2;
+
     private RatisSettings() {}
 
+    /**
+     * Ratis keeps a log's open segment and its cached closed ones on the heap, and their size is fixed while the log is
+     * open. With these sizes, 8 logs take up to a tenth of the heap, and 50 a quarter.
+     */
+    static long computeSegmentBytes(long heapBytes, int openLogCount) {
+        return Longs.constrainToRange(heapBytes / 32 / Math.max(8, openLogCount), 512 << 10, 8 << 20);
+    }
+
     /** {@code campaignsFirst} shortens the first election timeout, for a sole voter or a new group's first founder. */
-    static RaftProperties createProperties(Path storageDirectory, boolean campaignsFirst) {
+    static RaftProperties createProperties(Path storageDirectory, long segmentBytes, boolean campaignsFirst) {
         var properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
         // The default closes the server after a long pause and leaves the process running without it.
@@ -38,9 +49,9 @@ final class RatisSettings {
         RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_RECORD_SIZE);
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_RECORD_SIZE.getSize() + 8));
-        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
-        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, CACHED_CLOSED_SEGMENT_COUNT);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
 
         // Above ReplicatedLog's own limits, so that Ratis neither blocks a caller nor refuses one entry of a sequence.

@@ -204,7 +204,7 @@ class FeedTest {
         volatile long firstIndex = 1;
 
         FakeMember(String name) {
-            publisher = new FeedServer(new NodeId(name), rpc, 0).addStream(STREAM, this);
+            publisher = new FeedServer(new NodeId(name), rpc, () -> 0).addStream(STREAM, this);
         }
 
         void appendEntry(StreamState state, String bucket) {

@@ -2,11 +2,14 @@ package io.sentinelsync.replicator.index;
 
 import com.google.common.collect.Maps;
 import io.sentinelsync.core.Bytes;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of the index: the applied state plus the changes of uncommitted entries. Not thread-safe. */
@@ -14,9 +17,38 @@ public final class IndexOverlay {
     /** All entries from the requested start to {@code end}, exclusive. */
     public record Page(NavigableMap<Bytes, Bytes> entries, Bytes end) {}
 
+    /**
+     * Reads applied values on another thread, ahead of their use. The overlay keeps every change that commits meanwhile,
+     * so a value that has become stale is never returned.
+     */
+    public final class Prefetch implements AutoCloseable {
+        private final long firstEntryNumber = releasedEntryCount;
+        private Map<Bytes, Optional<Bytes>> values = Map.of();
+
+        private Prefetch() {}
+
+        public void readValues(List<Bytes> keys) {
+            values = Maps.newHashMapWithExpectedSize(keys.size());
+            for (Bytes key : keys) {
+                values.put(key, Optional.ofNullable(appliedIndex.readValue(key)));
+            }
+        }
+
+        @Override
+        public void close() {
+            openPrefetches.remove(this);
+        }
+    }
+
     private final IndexReader appliedIndex;
     private final Map<Bytes, IndexChange> pendingChanges = new HashMap<>();
-    private Map<Bytes, Optional<Bytes>> prefetchedValues = Map.of();
+    private final Queue<Prefetch> openPrefetches = new ConcurrentLinkedQueue<>();
+
+    /** The changes of the last released entries, which an open prefetch may not have seen. */
+    private final Queue<List<IndexChange>> retainedEntries = new ArrayDeque<>();
+
+    private volatile long releasedEntryCount;
+    private @Nullable Prefetch currentPrefetch;
 
     public IndexOverlay(IndexReader appliedIndex) {
         this.appliedIndex = appliedIndex;
@@ -27,17 +59,23 @@ public final class IndexOverlay {
         if (pending != null) {
             return pending.value();
         }
-        Optional<Bytes> prefetched = prefetchedValues.get(key);
+        Optional<Bytes> prefetched =
+                currentPrefetch == null || currentPrefetch.firstEntryNumber < getFirstRetainedNumber()
+                        ? null
+                        : currentPrefetch.values.get(key);
         return prefetched != null ? prefetched.orElse(null) : appliedIndex.readValue(key);
     }
 
-    /** Reads the applied values of {@code keys} in one batch. They serve reads until changes are next released. */
-    public void prefetchValues(List<Bytes> keys) {
-        List<Optional<Bytes>> values = appliedIndex.readValues(keys);
-        prefetchedValues = Maps.newHashMapWithExpectedSize(keys.size());
-        for (int index = 0; index < keys.size(); index++) {
-            prefetchedValues.put(keys.get(index), values.get(index));
-        }
+    /** Any thread may call this. The caller must close the result. */
+    public Prefetch openPrefetch() {
+        var prefetch = new Prefetch();
+        openPrefetches.add(prefetch);
+        return prefetch;
+    }
+
+    /** Makes {@code prefetch}, whose reads are complete, serve {@link #readValue}. */
+    public void setPrefetch(@Nullable Prefetch prefetch) {
+        currentPrefetch = prefetch;
     }
 
     /** Reads a prefix of the document keys from {@code start} to {@code end}, limited by its applied entries. */
@@ -56,10 +94,25 @@ public final class IndexOverlay {
         pendingChanges.put(change.key(), change);
     }
 
-    /** Drops {@code changes}, which the applied state now includes. A later change with an equal value must stay. */
-    @SuppressWarnings("ReferenceEquality")
+    /** Reports that the applied state now includes {@code changes}, those of the oldest uncommitted entry. */
     public void releaseChanges(List<IndexChange> changes) {
-        prefetchedValues = Map.of();
+        retainedEntries.add(changes);
+        long entryCount = releasedEntryCount + 1;
+        releasedEntryCount = entryCount;
+        Prefetch oldest = openPrefetches.peek();
+        long firstNeededNumber = oldest == null ? entryCount : oldest.firstEntryNumber;
+        while (getFirstRetainedNumber() < firstNeededNumber) {
+            removeChanges(retainedEntries.remove());
+        }
+    }
+
+    private long getFirstRetainedNumber() {
+        return releasedEntryCount - retainedEntries.size();
+    }
+
+    /** A later change with an equal value must stay. */
+    @SuppressWarnings("ReferenceEquality")
+    private void removeChanges(List<IndexChange> changes) {
         for (IndexChange change : changes) {
             pendingChanges.computeIfPresent(change.key(), (key, latest) -> latest == change ? null : latest);
         }

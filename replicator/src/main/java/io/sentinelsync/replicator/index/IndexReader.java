@@ -1,20 +1,13 @@
 package io.sentinelsync.replicator.index;
 
 import io.sentinelsync.core.Bytes;
-import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the document index as of the last applied log entry. */
 public interface IndexReader {
     @Nullable
     Bytes readValue(Bytes key);
-
-    /** Returns the value of each of {@code keys}, in order. */
-    default List<Optional<Bytes>> readValues(List<Bytes> keys) {
-        return keys.stream().map(key -> Optional.ofNullable(readValue(key))).toList();
-    }
 
     /** Returns a new map of the first {@code maxCount} entries from {@code start} to {@code end}, exclusive. */
     NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount);

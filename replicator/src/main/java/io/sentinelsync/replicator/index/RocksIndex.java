@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,14 +54,6 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         } catch (ServiceException e) {
             throw recordCorruption(e);
         }
-    }
-
-    /** Reads in parallel, because random reads of a large index are the slowest step of sequencing. */
-    @Override
-    public List<Optional<Bytes>> readValues(List<Bytes> keys) {
-        return keys.parallelStream()
-                .map(key -> Optional.ofNullable(readValue(key)))
-                .toList();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.sentinelsync.replicator.leader;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ResumeToken;
@@ -53,7 +55,7 @@ final class ChangeFetcher implements Runnable {
         try (ChangeCursor cursor = source.openCursor(token)) {
             leader.callProtocol((protocol, nowNanos) -> protocol.onCursorOpened(cursorId, nowNanos));
             while (!isStopped) {
-                dispatchBatch(cursor.fetchBatch());
+                dispatchBatch(cursor.fetchBatch(resources.getReplyBytes()));
                 leader.awaitAppendCapacity(this);
             }
         } catch (InterruptedException e) {
@@ -81,13 +83,22 @@ final class ChangeFetcher implements Runnable {
                 size += estimateSize(events.get(end++));
             }
             if (pendingSlices.isEmpty() && end == events.size()) {
-                leader.deliverEvents(cursorId, source.evaluateEvents(events.subList(start, end)), fetchedAtNanos);
+                try (IndexOverlay.Prefetch prefetch = leader.openPrefetch()) {
+                    leader.deliverEvents(
+                            cursorId, evaluateEvents(events.subList(start, end), prefetch), prefetch, fetchedAtNanos);
+                }
             } else {
                 submitSlice(events.subList(start, end), size, fetchedAtNanos);
                 releaseSlices();
             }
             start = end;
         }
+    }
+
+    private List<StreamEvent> evaluateEvents(List<ChangeEvent> events, IndexOverlay.Prefetch prefetch) {
+        List<StreamEvent> evaluated = source.evaluateEvents(events);
+        prefetch.readValues(StreamEvent.listIndexKeys(evaluated));
+        return evaluated;
     }
 
     private static int estimateSize(ChangeEvent event) {
@@ -99,12 +110,14 @@ final class ChangeFetcher implements Runnable {
         CompletableFuture<Void> previous = pendingSlices.isEmpty()
                 ? CompletableFuture.allOf()
                 : pendingSlices.getLast().delivery();
+        IndexOverlay.Prefetch prefetch = leader.openPrefetch();
         CompletableFuture<Void> delivery = CompletableFuture.supplyAsync(
-                        () -> source.evaluateEvents(events), resources.getEvaluationPool())
+                        () -> evaluateEvents(events, prefetch), resources.getEvaluationPool())
                 .thenAcceptBothAsync(
                         previous,
-                        (evaluated, unused) -> leader.deliverEvents(cursorId, evaluated, fetchedAtNanos),
-                        deliveryExecutor);
+                        (evaluated, unused) -> leader.deliverEvents(cursorId, evaluated, prefetch, fetchedAtNanos),
+                        deliveryExecutor)
+                .whenComplete((unused, failure) -> prefetch.close());
         pendingSlices.add(new PendingSlice(delivery, size));
         pendingBytes += size;
     }

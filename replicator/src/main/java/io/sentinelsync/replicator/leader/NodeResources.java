@@ -13,6 +13,8 @@ import java.util.concurrent.ThreadFactory;
 
 /** The threads and the memory that the streams of a node share. Memory is divided, so no stream waits for another. */
 public final class NodeResources implements AutoCloseable {
+    private static final long MAX_REPLY_BYTES = 3_500_000;
+
     private final ReplicatorSettings settings;
     private final ExecutorService evaluationPool;
     private final ExecutorService blockingPool = Executors.newCachedThreadPool(createThreadFactory("replicator-io-%d"));
@@ -64,6 +66,11 @@ public final class NodeResources implements AutoCloseable {
     /** Returns one stream's memory for one of the three stages: evaluation, scans and appends. */
     long getStageBytes() {
         return Math.max(1, settings.memoryBytes() / 3 / Math.max(1, ledStreams.size()));
+    }
+
+    /** Returns the size of a source reply, of which the driver keeps a second copy, rounded up to a power of two. */
+    long getReplyBytes() {
+        return Math.min(MAX_REPLY_BYTES, getStageBytes() / 3);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamStateMachine;
@@ -198,9 +199,14 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         log.markRecoveryVerified();
     }
 
-    synchronized void deliverEvents(long cursorId, List<StreamEvent> events, long fetchedAtNanos) {
+    IndexOverlay.Prefetch openPrefetch() {
+        return protocol.openPrefetch();
+    }
+
+    synchronized void deliverEvents(
+            long cursorId, List<StreamEvent> events, IndexOverlay.Prefetch prefetch, long fetchedAtNanos) {
         lastFetchNanos = fetchedAtNanos;
-        callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, nowNanos));
+        callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, prefetch, nowNanos));
     }
 
     synchronized void awaitAppendCapacity(ChangeFetcher caller) throws InterruptedException {

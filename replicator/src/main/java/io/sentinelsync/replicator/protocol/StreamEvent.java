@@ -1,8 +1,11 @@
 package io.sentinelsync.replicator.protocol;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.ResumeToken;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A change event after the work that needs no order: rule evaluation and parsing. */
 public sealed interface StreamEvent permits EvaluatedDocument, StreamEvent.Sentinel, StreamEvent.Discontinuity {
@@ -15,4 +18,14 @@ public sealed interface StreamEvent permits EvaluatedDocument, StreamEvent.Senti
 
     /** The source changed documents without describing the changes. */
     record Discontinuity(String reason) implements StreamEvent {}
+
+    static List<Bytes> listIndexKeys(List<StreamEvent> events) {
+        List<Bytes> keys = new ArrayList<>(events.size());
+        for (StreamEvent event : events) {
+            if (event instanceof EvaluatedDocument document) {
+                keys.add(document.indexKey());
+            }
+        }
+        return keys;
+    }
 }

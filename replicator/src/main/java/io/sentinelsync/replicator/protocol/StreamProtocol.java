@@ -42,8 +42,6 @@ public final class StreamProtocol {
     /** With this many entries uncommitted, only size creates another, so a slow log gets fewer and larger entries. */
     private static final int MAX_PIPELINED_CHECKPOINTS = 3;
 
-    private static final int MIN_EVENTS_FOR_PREFETCH = 256;
-
     private final StreamEffects effects;
     private final long stallTimeoutNanos;
     private final IndexOverlay index;
@@ -101,13 +99,14 @@ public final class StreamProtocol {
         }
     }
 
-    public void onEvents(long cursorId, List<StreamEvent> events, long nowNanos) {
-        if (events.size() >= MIN_EVENTS_FOR_PREFETCH) {
-            index.prefetchValues(events.stream()
-                    .filter(EvaluatedDocument.class::isInstance)
-                    .map(event -> ((EvaluatedDocument) event).indexKey())
-                    .toList());
-        }
+    /** Unlike the other methods, this one is thread-safe. */
+    public IndexOverlay.Prefetch openPrefetch() {
+        return index.openPrefetch();
+    }
+
+    /** Handles {@code events}, for whose documents {@code prefetch} has read the index. */
+    public void onEvents(long cursorId, List<StreamEvent> events, IndexOverlay.Prefetch prefetch, long nowNanos) {
+        index.setPrefetch(prefetch);
         for (StreamEvent event : events) {
             if (!cursor.isCurrent(cursorId)) {
                 break;
@@ -123,6 +122,7 @@ public final class StreamProtocol {
                         nowNanos);
             }
         }
+        index.setPrefetch(null);
         advance(nowNanos);
     }
 

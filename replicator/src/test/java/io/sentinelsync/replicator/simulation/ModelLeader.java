@@ -2,11 +2,13 @@ package io.sentinelsync.replicator.simulation;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Operation;
+import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedDocument;
 import io.sentinelsync.replicator.protocol.StreamEffects;
+import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.DocumentRejectedException;
@@ -178,9 +180,14 @@ final class ModelLeader implements StreamEffects {
             return;
         }
         cursor = opened;
+        IndexOverlay.Prefetch prefetch = protocol.openPrefetch();
         opened.awaitCommit(() -> callSource(
-                () -> evaluator.evaluateEvents(
-                        opened.fetchBatch(1 << loop.getRandom().nextInt(10))),
+                () -> {
+                    List<StreamEvent> events = evaluator.evaluateEvents(
+                            opened.fetchBatch(1 << loop.getRandom().nextInt(10)));
+                    prefetch.readValues(StreamEvent.listIndexKeys(events));
+                    return events;
+                },
                 (events, nowNanos) -> {
                     if (simulation.defect == Defect.EVENT_APPLIED_TWICE
                             && !events.isEmpty()
@@ -188,10 +195,14 @@ final class ModelLeader implements StreamEffects {
                             && loop.drawChance(0.05)) {
                         events.add(0, events.get(0));
                     }
-                    protocol.onEvents(cursorId, events, nowNanos);
+                    protocol.onEvents(cursorId, events, prefetch, nowNanos);
+                    prefetch.close();
                     fetchBatch(cursorId, opened);
                 },
-                (failure, nowNanos) -> protocol.onCursorFailed(cursorId, failure, nowNanos)));
+                (failure, nowNanos) -> {
+                    prefetch.close();
+                    protocol.onCursorFailed(cursorId, failure, nowNanos);
+                }));
     }
 
     /** The log can lose an entry while later ones pass, repeat an entry later, or lose the result. */

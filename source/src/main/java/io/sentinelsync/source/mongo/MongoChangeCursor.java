@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A change stream read with raw getMore commands. It owns its session. */
 final class MongoChangeCursor implements ChangeCursor {
-    private static final int MAX_BATCH_EVENTS = 4096;
 
     private final PinnedSession session;
     private final Catalog catalog;
@@ -32,6 +31,7 @@ final class MongoChangeCursor implements ChangeCursor {
     private final TimeoutLevel timeout;
     private final Duration sessionTimeout;
     private final BsonDocument getMoreOptions;
+    private final BatchSizer batchSizer = new BatchSizer();
     private final Executor cleaner;
     private final AtomicBoolean closed = new AtomicBoolean();
     private @Nullable ServerCursor serverCursor;
@@ -47,8 +47,8 @@ final class MongoChangeCursor implements ChangeCursor {
         this.parser = new ChangeEventParser(filter);
         this.timeout = timeout;
         this.sessionTimeout = timeout.getTimeout();
-        this.getMoreOptions = new BsonDocument("batchSize", new BsonInt32(MAX_BATCH_EVENTS))
-                .append("maxTimeMS", new BsonInt64(timeout.getAwaitTime().toMillis()));
+        this.getMoreOptions = new BsonDocument(
+                "maxTimeMS", new BsonInt64(timeout.getAwaitTime().toMillis()));
         this.cleaner = cleaner;
     }
 
@@ -57,12 +57,12 @@ final class MongoChangeCursor implements ChangeCursor {
     }
 
     @Override
-    public synchronized List<ChangeEvent> fetchBatch() {
+    public synchronized List<ChangeEvent> fetchBatch(long targetBytes) {
         if (failure != null) {
             throw failure;
         }
         try {
-            return parseBatch(readBatch());
+            return parseBatch(readBatch(targetBytes));
         } catch (SourceException e) {
             failure = DriverErrors.translateChangeStreamError(e, false);
             throw failure;
@@ -97,7 +97,7 @@ final class MongoChangeCursor implements ChangeCursor {
         }
     }
 
-    private List<Bytes> readBatch() {
+    private List<Bytes> readBatch(long targetBytes) {
         if (closed.get() || serverCursor == null || serverCursor.isExhausted()) {
             throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The change cursor is closed.");
         }
@@ -106,7 +106,10 @@ final class MongoChangeCursor implements ChangeCursor {
                     SourceError.SOURCE_UNAVAILABLE,
                     "The source is responsive again; the change cursor is closed to restore its shorter read timeout.");
         }
-        return serverCursor.readBatch(getMoreOptions);
+        getMoreOptions.put("batchSize", new BsonInt32(batchSizer.computeEventCount(targetBytes)));
+        List<Bytes> rawEvents = serverCursor.readBatch(getMoreOptions);
+        batchSizer.recordEvents(rawEvents);
+        return rawEvents;
     }
 
     private List<ChangeEvent> parseBatch(List<Bytes> rawEvents) {
