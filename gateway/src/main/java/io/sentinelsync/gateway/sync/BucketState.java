@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class BucketState {
     /** Larger differences are read from storage in pages. */
     private static final int MAX_LINE_BYTES = 1 << 20;
+
+    private static final Pattern CLIENT_NAME_PREFIX = Pattern.compile("[0-9a-f]{12}#");
 
     private final StreamView view;
     private final String name;
@@ -47,6 +50,11 @@ final class BucketState {
         this.view = view;
         this.name = name;
         this.clientName = Buckets.isLookup(name) ? name : view.getStreamId() + "#" + name;
+    }
+
+    /** Returns whether {@code clientName} starts with a generated stream ID, unlike another service's bucket names. */
+    static boolean hasStreamPrefix(String clientName) {
+        return CLIENT_NAME_PREFIX.matcher(clientName).lookingAt();
     }
 
     StreamView getView() {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -93,6 +94,7 @@ public final class RuleSetHub {
         var session = new Session(this, userKey, request, output);
         // Registering first means that a checkpoint request is either below the heads read next or seen in the feed.
         CompletableFuture.runAsync(() -> registerSession(session), scheduler)
+                .thenCompose(ignored -> requestCheckpointIfMoved(userKey, request))
                 .thenCompose(ignored -> environment.metadataReader().get())
                 .thenCompose(snapshot -> readHeadsAndAdmit(session, snapshot))
                 .exceptionallyAsync(
@@ -217,6 +219,17 @@ public final class RuleSetHub {
                     "The user has maxConnectionsPerUser=%d sync streams on this node.".formatted(userSessions.size()));
         }
         userSessions.add(session);
+    }
+
+    /**
+     * Completes once the heads cover what a tablet that moves from another service may have seen or written there. That
+     * service's write checkpoint is below every ID here, so an older first checkpoint would revert the tablet's edits.
+     */
+    private CompletableFuture<?> requestCheckpointIfMoved(long userKey, StreamRequest request) {
+        Set<String> bucketNames = request.positions().keySet();
+        return bucketNames.isEmpty() || bucketNames.stream().anyMatch(BucketState::hasStreamPrefix)
+                ? CompletableFuture.completedFuture(null)
+                : requestCheckpoint(userKey, false);
     }
 
     private CompletableFuture<Void> readHeadsAndAdmit(Session session, MetadataSnapshot snapshot) {

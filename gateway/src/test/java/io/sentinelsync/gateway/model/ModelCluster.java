@@ -71,7 +71,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     public synchronized ModelStream createStream() {
-        var stream = new ModelStream(new StreamId(streams.size() + 1), source);
+        var stream = new ModelStream(new StreamId((1L << 44) + streams.size()), source);
         streams.put(stream.getId(), stream);
         return stream;
     }

@@ -48,6 +48,11 @@ public final class ModelTablet {
         return operationCount;
     }
 
+    /** Adds a bucket that the tablet downloaded from another service. */
+    public void addForeignBucket(String name) {
+        storedBuckets.put(name, new StoredBucket());
+    }
+
     /** Starts a connection and returns its request body. */
     public String createRequest() {
         hasAnnouncement = false;

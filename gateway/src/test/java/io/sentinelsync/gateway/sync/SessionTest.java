@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionTest {
     private final Simulation simulation = new Simulation(1);
@@ -36,6 +38,28 @@ class SessionTest {
         assertThat(ana.receivedWrites).hasSize(2);
         assertThat(ben.receivedWrites).hasSize(1);
         assertThat(cluster.getStorageReadCount()).isEqualTo(readCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"jobs[\"ana\"]", "12#jobs|0[\"ana\"]", "jobs|0.1.1[\"ana\"]"})
+    void includesEarlierWritesInFirstCheckpointOfTabletFromAnotherService(String foreignBucketName) {
+        source.writeDocument("jobs", "1", "ana", "confirmed by the other service");
+        var tablet = new SimulatedTablet(simulation, "ana");
+        tablet.client.addForeignBucket(foreignBucketName);
+
+        tablet.connectTo(simulation.hubs.get(0));
+        simulation.deliverMessages();
+        assertThat(tablet.receivedWrites).as("writes while the stream lags").isEmpty();
+
+        simulation.publishCheckpoint();
+        assertThat(tablet.client.getRows()).containsOnlyKeys("jobs/1");
+
+        tablet.receivedWrites.clear();
+        tablet.connectTo(simulation.hubs.get(0));
+        simulation.deliverMessages();
+        assertThat(tablet.receivedWrites)
+                .as("writes after a reconnect without a bump")
+                .isNotEmpty();
     }
 
     @Test
