@@ -10,6 +10,7 @@ import java.time.Duration;
  *
  * @param directory holds one document index per stream, and nothing else
  * @param database the source database, against which rules are compiled
+ * @param fetchInterval the minimum time between the reads of a change cursor
  * @param checkpointInterval the minimum time between checkpoints that no request waits for
  * @param keepaliveInterval the age at which a stream replaces its logged resume token
  * @param stallTimeout how long a barrier can be outstanding before the stream is reported as stalled
@@ -23,7 +24,7 @@ import java.time.Duration;
 public record ReplicatorSettings(
         Path directory,
         String database,
-        Duration checkpointInterval,
+        Duration fetchInterval, Duration checkpointInterval,
         Duration keepaliveInterval,
         Duration stallTimeout,
         Duration collectionPollInterval,
@@ -33,7 +34,8 @@ public record ReplicatorSettings(
         long diskQuotaBytes) {
 
     public ReplicatorSettings {
-        checkArgument(!checkpointInterval.isNegative(), "checkpointInterval=%s is negative.", checkpointInterval);
+        checkArgument(!fetchInterval.isNegative(), "fetchInterval=%s is negative.", fetchInterval);
+checkArgument(!checkpointInterval.isNegative(), "checkpointInterval=%s is negative.", checkpointInterval);
         checkPositive("keepaliveIntervalMillis", keepaliveInterval.toMillis());
         checkPositive("stallTimeoutMillis", stallTimeout.toMillis());
         checkPositive("collectionPollIntervalMillis", collectionPollInterval.toMillis());
@@ -48,7 +50,7 @@ public record ReplicatorSettings(
         return new ReplicatorSettings(
                 directory,
                 database,
-                Duration.ofMillis(50),
+                Duration.ofMillis(5), Duration.ofMillis(50),
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(3),
                 Duration.ofSeconds(1),

@@ -189,7 +189,7 @@ class ReplicatorServiceIT {
             var settings = new ReplicatorSettings(
                     defaults.directory(),
                     database,
-                    defaults.checkpointInterval(),
+                    defaults.fetchInterval(), defaults.checkpointInterval(),
                     defaults.keepaliveInterval(),
                     defaults.stallTimeout(),
                     defaults.collectionPollInterval(),

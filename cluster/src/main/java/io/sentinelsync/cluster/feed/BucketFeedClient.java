@@ -3,6 +3,7 @@ package io.sentinelsync.cluster.feed;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.sentinelsync.cluster.PeriodicTasks;
+import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.cluster.feed.FeedProtocol.Open;
 import io.sentinelsync.cluster.feed.FeedProtocol.Push;
@@ -45,6 +46,7 @@ final class BucketFeedClient implements BucketFeed {
         long sequence;
         long consumedBytes;
         long reportedBytes;
+volatile long roundTripNanos;
         long updatedAtNanos = System.nanoTime();
 
         /** Set on the I/O thread, so that a busy executor is not mistaken for a silent member. */
@@ -63,6 +65,7 @@ final class BucketFeedClient implements BucketFeed {
     private final Map<Long, Consumer<Push>> receivers;
     private final Executor executor;
     private final BucketListener listener;
+private final Timer stageTimer;
     private final ScheduledFuture<?> timer;
     private final Set<String> buckets = new HashSet<>();
     private final Set<String> changedBuckets = new LinkedHashSet<>();
@@ -91,20 +94,22 @@ final class BucketFeedClient implements BucketFeed {
             Map<Long, Consumer<Push>> receivers,
             Consumer<LogPosition> witness,
             Executor executor,
-            BucketListener listener) {
+            BucketListener listener, Timer stageTimer) {
         this.streamId = streamId;
         this.rpc = rpc;
         this.locator = locator;
         this.witness = witness;
         this.receivers = receivers;
         this.executor = executor;
-        this.listener = listener;
+        this.listener = listener;this.stageTimer = stageTimer;
         timer = PeriodicTasks.scheduleTask(
                 rpc.getEventLoops(),
                 () -> executor.execute(this::handleTick),
                 0,
                 FeedProtocol.HEARTBEAT_INTERVAL.toMillis(),
                 TimeUnit.MILLISECONDS);
+
+        
     }
 
     @Override
@@ -194,8 +199,9 @@ final class BucketFeedClient implements BucketFeed {
         var opened = new Session(member);
         session = opened;
         receivers.put(opened.subscriptionId, push -> {
-            opened.receivedAtNanos = System.nanoTime();
-            executor.execute(() -> handlePush(opened, push));
+            long receivedAtNanos = System.nanoTime();
+opened.receivedAtNanos = receivedAtNanos;
+executor.execute(() -> handlePush(opened, push, receivedAtNanos));
         });
         changedBuckets.clear();
         changedUserKeys.clear();
@@ -252,7 +258,8 @@ final class BucketFeedClient implements BucketFeed {
     }
 
     private <Q> void callMember(Session target, RpcMethod<Q, Boolean> method, Q request) {
-        rpc.call(target.member, method, request, CALL_TIMEOUT)
+        long sentAtNanos = System.nanoTime();
+rpc.call(target.member, method, request, CALL_TIMEOUT).whenComplete((response, failure) -> target.roundTripNanos = System.nanoTime() - sentAtNanos)
                 .exceptionallyAsync(
                         failure -> {
                             if (target.equals(session)) {
@@ -263,7 +270,7 @@ final class BucketFeedClient implements BucketFeed {
                         executor);
     }
 
-    private void handlePush(Session sender, Push push) {
+    private void handlePush(Session sender, Push push, long receivedAtNanos) {
         if (isClosed || !sender.equals(session)) {
             return;
         }
@@ -287,7 +294,10 @@ final class BucketFeedClient implements BucketFeed {
         } else {
             listener.onEntry(push.entry());
         }
-        acknowledgeBuckets(push.filterVersion(), newHead);
+        if (!push.entry().requests().isEmpty()) {
+// Clocks of different nodes are not comparable, so half of the last round trip estimates the transit time.
+stageTimer.record(sender.roundTripNanos / 2 + System.nanoTime() - receivedAtNanos, TimeUnit.NANOSECONDS); }
+acknowledgeBuckets(push.filterVersion(), newHead);
         if (sender.consumedBytes - sender.reportedBytes > FeedProtocol.WINDOW_BYTES / 4) {
             sendUpdate();
         }

@@ -3,6 +3,7 @@ package io.sentinelsync.cluster.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcSettings;
 import io.sentinelsync.core.Buckets;
@@ -36,7 +37,7 @@ class FeedTest {
     private final FeedClient client = new FeedClient(
             new NodeId("client"),
             clientRpc,
-            id -> members.stream().map(member -> member.rpc.getAddress()).toList());
+            id -> members.stream().map(member -> member.rpc.getAddress()).toList(), new SimpleMeterRegistry());
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private final List<String> events = new CopyOnWriteArrayList<>();
     private volatile NodeId leader = new NodeId("a");

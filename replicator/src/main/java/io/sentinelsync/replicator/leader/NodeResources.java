@@ -39,7 +39,9 @@ public final class NodeResources implements AutoCloseable {
         return blockingPool;
     }
 
-    Executor getEvaluationPool() {
+    long getFetchIntervalNanos() { return settings.fetchInterval().toNanos(); }
+
+Executor getEvaluationPool() {
         return evaluationPool;
     }
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.leader;
 
+import io.sentinelsync.sentinel.SentinelDocument;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -206,6 +207,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     synchronized void deliverEvents(
             long cursorId, List<StreamEvent> events, IndexOverlay.Prefetch prefetch, long fetchedAtNanos) {
         lastFetchNanos = fetchedAtNanos;
+for (StreamEvent event : events) { if (event instanceof StreamEvent.Sentinel sentinel && sentinel.content() instanceof SentinelDocument bump) { context.sentinel().recordDelivery(bump, fetchedAtNanos); } }
         callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, prefetch, nowNanos));
     }
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.sentinel.service;
 
+import java.time.Duration;
 import io.sentinelsync.cluster.rpc.Lane;
 import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.BinaryReader;
@@ -15,15 +16,14 @@ import java.util.List;
 final class SentinelMethods {
     private static final int FORMAT_VERSION = 1;
 
-    /** Completes when the source has acknowledged bumps that carry all the stamps. */
-    static final RpcMethod<List<Stamp>, Boolean> SUBMIT = new RpcMethod<>(
+    /** Completes when the source has acknowledged bumps that carry all the stamps, with the time that this took. */
+    static final RpcMethod<List<Stamp>, Duration> SUBMIT = new RpcMethod<>(
             "sentinel.submit",
             Lane.CONTROL,
             new Codec<>(
                     (stamps, writer) -> writer.writeByte(FORMAT_VERSION).writeList(stamps, SentinelMethods::writeStamp),
                     reader -> reader.checkVersion("sentinel submission", FORMAT_VERSION)
-                            .readList(SentinelMethods::readStamp)),
-            RpcMethod.ACKNOWLEDGEMENT);
+                            .readList(SentinelMethods::readStamp)), new Codec<>((time, writer) -> writer.writeVarLong(time.toNanos()), reader -> Duration.ofNanos(reader.readVarLong())));
 
     /** Returns whether the node can write to the source. */
     static final RpcMethod<Boolean, Boolean> HEARTBEAT =

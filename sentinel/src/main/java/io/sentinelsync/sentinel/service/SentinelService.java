@@ -3,6 +3,7 @@ package io.sentinelsync.sentinel.service;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Gauge;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.Metadata;
@@ -41,6 +42,7 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
     private final SentinelSettings settings;
     private final SentinelUpdater updater;
     private final SentinelWriter writer;
+private final DeliveryTimer deliveryTimer;
 
     /** Guarded by its own monitor, which is never held during a call. */
     private final WriterRouter router;
@@ -54,7 +56,8 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
         Metadata metadata = context.getMetadata();
         updater = new SentinelUpdater(store, metadata, context.getEventLog());
         writer = new SentinelWriter(updater, settings, context.getEventLog(), context.getMeterRegistry());
-        router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
+        deliveryTimer = new DeliveryTimer(context.getMeterRegistry().timer("sentinelsync.confirmation.stage", "stage", "delivery"));
+router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
         Gauge.builder(
                         "sentinelsync.sentinel.epoch",
                         () -> SentinelUpdater.getEpoch(metadata.getSnapshot()).epoch())
@@ -89,7 +92,10 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
         updater.reportDamage(epoch, reason);
     }
 
-    /** Returns the node to which this node sends its stamps. */
+    @Override
+public void recordDelivery(SentinelDocument bump, long fetchedAtNanos) { deliveryTimer.recordDelivery(bump, fetchedAtNanos); }
+
+/** Returns the node to which this node sends its stamps. */
     public NodeId getWriter() {
         return applyToRouter(WriterRouter::getWriter);
     }
@@ -107,7 +113,9 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
     }
 
     private void addStamp(Stamp stamp) {
-        sendSubmission(applyToRouter(state -> state.addStamp(stamp, System.nanoTime())));
+        long nowNanos = System.nanoTime();
+Submission submission = applyToRouter(state -> state.addStamp(stamp, nowNanos));
+deliveryTimer.recordSubmission(stamp, nowNanos, sendSubmission(submission));
     }
 
     private void updateCandidates(MetadataSnapshot snapshot) {
@@ -118,7 +126,7 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
         applyToRouter(state -> state.setCandidates(nodes)).ifPresent(this::sendSubmission);
     }
 
-    private void sendSubmission(Submission submission) {
+    private CompletableFuture<Duration> sendSubmission(Submission submission) { return 
         callNode(submission.writer(), SentinelMethods.SUBMIT, submission.stamps(), SUBMIT_TIMEOUT)
                 .whenComplete((result, failure) -> {
                     if (failure == null) {
@@ -141,8 +149,7 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
         }
     }
 
-    private <Q> CompletableFuture<Boolean> callNode(
-            NodeId node, RpcMethod<Q, Boolean> method, Q request, Duration timeout) {
+    private <Q, R> CompletableFuture<R> callNode( NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
         Rpc rpc = context.getRpc();
         // Any node can write, so this one stands in for a node that has just left the cluster.
         Address address = context.getMetadata()

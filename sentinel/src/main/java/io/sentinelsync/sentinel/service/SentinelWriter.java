@@ -1,5 +1,6 @@
 package io.sentinelsync.sentinel.service;
 
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -36,7 +37,7 @@ final class SentinelWriter implements AutoCloseable {
     /** The first retry is immediate, on another server; this many failures in a row make the node unhealthy. */
     private static final int UNHEALTHY_FAILURE_COUNT = 10;
 
-    private record Waiter(long sequence, long submittedNanos, CompletableFuture<Boolean> acknowledgement) {}
+    private record Waiter(long sequence, long submittedNanos, CompletableFuture<Duration> acknowledgement) {}
 
     private final SentinelUpdater updater;
     private final EventLog eventLog;
@@ -71,7 +72,7 @@ final class SentinelWriter implements AutoCloseable {
     }
 
     /** Completes when the source has acknowledged bumps that started after this call and carry all {@code stamps}. */
-    CompletableFuture<Boolean> submitStamps(List<Stamp> stamps) {
+    CompletableFuture<Duration> submitStamps(List<Stamp> stamps) {
         lock.lock();
         try {
             if (closed || Math.max(waiters.size(), scheduler.getPendingCount()) >= MAX_QUEUE_LENGTH) {
@@ -150,7 +151,7 @@ final class SentinelWriter implements AutoCloseable {
         long endNanos = System.nanoTime();
         for (Waiter waiter : finishBump(acknowledged)) {
             waitTimer.record(startNanos - waiter.submittedNanos(), NANOSECONDS);
-            waiter.acknowledgement().complete(true);
+            waiter.acknowledgement().complete(Duration.ofNanos(endNanos - waiter.submittedNanos()));
         }
         if (acknowledged) {
             consecutiveFailures.set(0);
