@@ -47,4 +47,14 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource><directory>src/main/resources</directory></resource>
+      <resource>
+        <directory>../bin</directory>
+        <includes><include>jvm.options</include></includes>
+        <targetPath>io/sentinelsync/bench/cluster</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -24,7 +24,8 @@ import java.time.Duration;
 public record ReplicatorSettings(
         Path directory,
         String database,
-        Duration fetchInterval, Duration checkpointInterval,
+        Duration fetchInterval,
+        Duration checkpointInterval,
         Duration keepaliveInterval,
         Duration stallTimeout,
         Duration collectionPollInterval,
@@ -35,7 +36,7 @@ public record ReplicatorSettings(
 
     public ReplicatorSettings {
         checkArgument(!fetchInterval.isNegative(), "fetchInterval=%s is negative.", fetchInterval);
-checkArgument(!checkpointInterval.isNegative(), "checkpointInterval=%s is negative.", checkpointInterval);
+        checkArgument(!checkpointInterval.isNegative(), "checkpointInterval=%s is negative.", checkpointInterval);
         checkPositive("keepaliveIntervalMillis", keepaliveInterval.toMillis());
         checkPositive("stallTimeoutMillis", stallTimeout.toMillis());
         checkPositive("collectionPollIntervalMillis", collectionPollInterval.toMillis());
@@ -50,7 +51,8 @@ checkArgument(!checkpointInterval.isNegative(), "checkpointInterval=%s is negati
         return new ReplicatorSettings(
                 directory,
                 database,
-                Duration.ofMillis(5), Duration.ofMillis(50),
+                Duration.ofMillis(5),
+                Duration.ofMillis(50),
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(3),
                 Duration.ofSeconds(1),

@@ -189,7 +189,8 @@ class ReplicatorServiceIT {
             var settings = new ReplicatorSettings(
                     defaults.directory(),
                     database,
-                    defaults.fetchInterval(), defaults.checkpointInterval(),
+                    defaults.fetchInterval(),
+                    defaults.checkpointInterval(),
                     defaults.keepaliveInterval(),
                     defaults.stallTimeout(),
                     defaults.collectionPollInterval(),

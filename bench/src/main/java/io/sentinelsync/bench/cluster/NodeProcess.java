@@ -44,8 +44,8 @@ record NodeProcess(Path directory) {
         try {
             Launch launch = Json.MAPPER.readValue(getLaunchFile().toFile(), Launch.class);
             List<String> command = new ArrayList<>(launch.options().commandPrefix());
-            command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-            command.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED"));
+
+            command.addAll(JavaCommand.createCommand());
             command.addAll(launch.options().jvmOptions());
             if (!isDetached) {
                 command.add("-D%s=%d"

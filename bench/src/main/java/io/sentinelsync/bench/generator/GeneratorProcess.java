@@ -3,6 +3,7 @@ package io.sentinelsync.bench.generator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sentinelsync.bench.BenchError;
+import io.sentinelsync.bench.cluster.JavaCommand;
 import io.sentinelsync.bench.generator.GeneratorMain.Command;
 import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.workload.Action;
@@ -20,13 +21,7 @@ import java.util.List;
 /** A generator in a child process, which has its own file descriptor limit and heap. */
 public final class GeneratorProcess implements Generator {
     /** A collection pause would be part of the measured latencies, so the collector is a concurrent one. */
-    private static final List<String> JVM_OPTIONS = List.of(
-            "-XX:+UseZGC",
-            "-Xmx4g",
-            "-XX:SoftMaxHeapSize=2g",
-            "-XX:+ExitOnOutOfMemoryError",
-            "--enable-native-access=ALL-UNNAMED",
-            "-Dio.netty.leakDetection.level=disabled");
+    private static final List<String> JVM_OPTIONS = List.of("-XX:+UseZGC", "-Xmx4g", "-XX:SoftMaxHeapSize=2g");
 
     private final Process process;
     private final Path logFile;
@@ -35,7 +30,7 @@ public final class GeneratorProcess implements Generator {
     /** Starts the process under {@code commandPrefix}, such as taskset. */
     public GeneratorProcess(ShardPlan plan, List<String> commandPrefix, Path logFile) throws IOException {
         List<String> command = new ArrayList<>(commandPrefix);
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(JavaCommand.createCommand());
         command.addAll(JVM_OPTIONS);
         command.add(GeneratorMain.class.getName());
         var builder = new ProcessBuilder(command).redirectError(logFile.toFile());

@@ -1,7 +1,7 @@
 package io.sentinelsync.cluster.feed;
 
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
@@ -29,7 +29,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
     private final NodeId nodeId;
     private final Rpc rpc;
     private final MemberLocator locator;
-private final Timer stageTimer;
+    private final Timer stageTimer;
     private final Map<Long, Consumer<FeedProtocol.Push>> receivers = new ConcurrentHashMap<>();
     private final Map<StreamId, HeadReader> headReaders = new ConcurrentHashMap<>();
     private final Map<StreamId, Long> flushedIndexes = new ConcurrentHashMap<>();
@@ -37,7 +37,7 @@ private final Timer stageTimer;
     private final ScheduledFuture<?> timer;
 
     FeedClient(NodeId nodeId, Rpc rpc, Function<StreamId, List<Address>> memberLookup, MeterRegistry meters) {
-this.stageTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "feed");
+        this.stageTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "feed");
         this.nodeId = nodeId;
         this.rpc = rpc;
         this.locator = new MemberLocator(rpc, memberLookup);
@@ -59,7 +59,8 @@ this.stageTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "feed
                         .map(placement -> placement.members().stream()
                                 .map(Member::address)
                                 .toList())
-                        .orElse(List.of()), context.getMeterRegistry());
+                        .orElse(List.of()),
+                context.getMeterRegistry());
         context.getRaftHost()
                 .addWitness(
                         groupId -> client.getSeenIndex(new StreamId(groupId)).get());
@@ -90,7 +91,8 @@ this.stageTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "feed
 
     @Override
     public BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
-        return new BucketFeedClient(streamId, rpc, locator, receivers, createWitness(streamId), executor, listener, stageTimer);
+        return new BucketFeedClient(
+                streamId, rpc, locator, receivers, createWitness(streamId), executor, listener, stageTimer);
     }
 
     @Override

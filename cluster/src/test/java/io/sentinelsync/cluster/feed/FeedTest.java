@@ -37,7 +37,8 @@ class FeedTest {
     private final FeedClient client = new FeedClient(
             new NodeId("client"),
             clientRpc,
-            id -> members.stream().map(member -> member.rpc.getAddress()).toList(), new SimpleMeterRegistry());
+            id -> members.stream().map(member -> member.rpc.getAddress()).toList(),
+            new SimpleMeterRegistry());
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private final List<String> events = new CopyOnWriteArrayList<>();
     private volatile NodeId leader = new NodeId("a");

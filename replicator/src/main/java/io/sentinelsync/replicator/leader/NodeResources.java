@@ -39,9 +39,11 @@ public final class NodeResources implements AutoCloseable {
         return blockingPool;
     }
 
-    long getFetchIntervalNanos() { return settings.fetchInterval().toNanos(); }
+    long getFetchIntervalNanos() {
+        return settings.fetchInterval().toNanos();
+    }
 
-Executor getEvaluationPool() {
+    Executor getEvaluationPool() {
         return evaluationPool;
     }
 

@@ -1,16 +1,16 @@
 package io.sentinelsync.sentinel.service;
 
-import java.time.Duration;
-import java.util.Map;
-import io.sentinelsync.sentinel.Stamp;
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
-import io.sentinelsync.sentinel.SentinelDocument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Times the delivery stage with this node's clock: from sending a stamp until a cursor of this node fetches it, less the

@@ -1,6 +1,5 @@
 package io.sentinelsync.sentinel.service;
 
-import java.time.Duration;
 import io.sentinelsync.cluster.rpc.Lane;
 import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.BinaryReader;
@@ -10,6 +9,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.Stamp.Barrier;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
+import java.time.Duration;
 import java.util.List;
 
 /** The RPC methods of the sentinel writer. */
@@ -23,7 +23,10 @@ final class SentinelMethods {
             new Codec<>(
                     (stamps, writer) -> writer.writeByte(FORMAT_VERSION).writeList(stamps, SentinelMethods::writeStamp),
                     reader -> reader.checkVersion("sentinel submission", FORMAT_VERSION)
-                            .readList(SentinelMethods::readStamp)), new Codec<>((time, writer) -> writer.writeVarLong(time.toNanos()), reader -> Duration.ofNanos(reader.readVarLong())));
+                            .readList(SentinelMethods::readStamp)),
+            new Codec<>(
+                    (time, writer) -> writer.writeVarLong(time.toNanos()),
+                    reader -> Duration.ofNanos(reader.readVarLong())));
 
     /** Returns whether the node can write to the source. */
     static final RpcMethod<Boolean, Boolean> HEARTBEAT =

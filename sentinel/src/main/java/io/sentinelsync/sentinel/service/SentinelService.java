@@ -3,7 +3,6 @@ package io.sentinelsync.sentinel.service;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Gauge;
-import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.Metadata;
@@ -16,6 +15,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.WriterRouter;
 import io.sentinelsync.sentinel.protocol.WriterRouter.Submission;
@@ -42,7 +42,7 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
     private final SentinelSettings settings;
     private final SentinelUpdater updater;
     private final SentinelWriter writer;
-private final DeliveryTimer deliveryTimer;
+    private final DeliveryTimer deliveryTimer;
 
     /** Guarded by its own monitor, which is never held during a call. */
     private final WriterRouter router;
@@ -56,8 +56,9 @@ private final DeliveryTimer deliveryTimer;
         Metadata metadata = context.getMetadata();
         updater = new SentinelUpdater(store, metadata, context.getEventLog());
         writer = new SentinelWriter(updater, settings, context.getEventLog(), context.getMeterRegistry());
-        deliveryTimer = new DeliveryTimer(context.getMeterRegistry().timer("sentinelsync.confirmation.stage", "stage", "delivery"));
-router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
+        deliveryTimer = new DeliveryTimer(
+                context.getMeterRegistry().timer("sentinelsync.confirmation.stage", "stage", "delivery"));
+        router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
         Gauge.builder(
                         "sentinelsync.sentinel.epoch",
                         () -> SentinelUpdater.getEpoch(metadata.getSnapshot()).epoch())
@@ -93,9 +94,11 @@ router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
     }
 
     @Override
-public void recordDelivery(SentinelDocument bump, long fetchedAtNanos) { deliveryTimer.recordDelivery(bump, fetchedAtNanos); }
+    public void recordDelivery(SentinelDocument bump, long fetchedAtNanos) {
+        deliveryTimer.recordDelivery(bump, fetchedAtNanos);
+    }
 
-/** Returns the node to which this node sends its stamps. */
+    /** Returns the node to which this node sends its stamps. */
     public NodeId getWriter() {
         return applyToRouter(WriterRouter::getWriter);
     }
@@ -114,8 +117,8 @@ public void recordDelivery(SentinelDocument bump, long fetchedAtNanos) { deliver
 
     private void addStamp(Stamp stamp) {
         long nowNanos = System.nanoTime();
-Submission submission = applyToRouter(state -> state.addStamp(stamp, nowNanos));
-deliveryTimer.recordSubmission(stamp, nowNanos, sendSubmission(submission));
+        Submission submission = applyToRouter(state -> state.addStamp(stamp, nowNanos));
+        deliveryTimer.recordSubmission(stamp, nowNanos, sendSubmission(submission));
     }
 
     private void updateCandidates(MetadataSnapshot snapshot) {
@@ -126,8 +129,8 @@ deliveryTimer.recordSubmission(stamp, nowNanos, sendSubmission(submission));
         applyToRouter(state -> state.setCandidates(nodes)).ifPresent(this::sendSubmission);
     }
 
-    private CompletableFuture<Duration> sendSubmission(Submission submission) { return 
-        callNode(submission.writer(), SentinelMethods.SUBMIT, submission.stamps(), SUBMIT_TIMEOUT)
+    private CompletableFuture<Duration> sendSubmission(Submission submission) {
+        return callNode(submission.writer(), SentinelMethods.SUBMIT, submission.stamps(), SUBMIT_TIMEOUT)
                 .whenComplete((result, failure) -> {
                     if (failure == null) {
                         synchronized (router) {
@@ -149,7 +152,7 @@ deliveryTimer.recordSubmission(stamp, nowNanos, sendSubmission(submission));
         }
     }
 
-    private <Q, R> CompletableFuture<R> callNode( NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    private <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
         Rpc rpc = context.getRpc();
         // Any node can write, so this one stands in for a node that has just left the cluster.
         Address address = context.getMetadata()

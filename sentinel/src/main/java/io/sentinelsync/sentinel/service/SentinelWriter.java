@@ -1,6 +1,5 @@
 package io.sentinelsync.sentinel.service;
 
-import java.time.Duration;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -13,6 +12,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,16 +1,16 @@
 package io.sentinelsync.sentinel.service;
 
-import io.sentinelsync.sentinel.Stamp;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import io.sentinelsync.sentinel.SentinelDocument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class DeliveryTimerTest {
     private static final Stamp.CheckpointRequest REQUEST = new Stamp.CheckpointRequest("default", 1, 2);
