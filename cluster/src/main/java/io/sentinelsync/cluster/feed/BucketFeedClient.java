@@ -2,8 +2,8 @@ package io.sentinelsync.cluster.feed;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.sentinelsync.cluster.PeriodicTasks;
 import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.cluster.feed.FeedProtocol.Open;
 import io.sentinelsync.cluster.feed.FeedProtocol.Push;
@@ -46,7 +46,7 @@ final class BucketFeedClient implements BucketFeed {
         long sequence;
         long consumedBytes;
         long reportedBytes;
-volatile long roundTripNanos;
+        volatile long roundTripNanos;
         long updatedAtNanos = System.nanoTime();
 
         /** Set on the I/O thread, so that a busy executor is not mistaken for a silent member. */
@@ -65,7 +65,7 @@ volatile long roundTripNanos;
     private final Map<Long, Consumer<Push>> receivers;
     private final Executor executor;
     private final BucketListener listener;
-private final Timer stageTimer;
+    private final Timer stageTimer;
     private final ScheduledFuture<?> timer;
     private final Set<String> buckets = new HashSet<>();
     private final Set<String> changedBuckets = new LinkedHashSet<>();
@@ -94,22 +94,22 @@ private final Timer stageTimer;
             Map<Long, Consumer<Push>> receivers,
             Consumer<LogPosition> witness,
             Executor executor,
-            BucketListener listener, Timer stageTimer) {
+            BucketListener listener,
+            Timer stageTimer) {
         this.streamId = streamId;
         this.rpc = rpc;
         this.locator = locator;
         this.witness = witness;
         this.receivers = receivers;
         this.executor = executor;
-        this.listener = listener;this.stageTimer = stageTimer;
+        this.listener = listener;
+        this.stageTimer = stageTimer;
         timer = PeriodicTasks.scheduleTask(
                 rpc.getEventLoops(),
                 () -> executor.execute(this::handleTick),
                 0,
                 FeedProtocol.HEARTBEAT_INTERVAL.toMillis(),
                 TimeUnit.MILLISECONDS);
-
-        
     }
 
     @Override
@@ -200,8 +200,8 @@ private final Timer stageTimer;
         session = opened;
         receivers.put(opened.subscriptionId, push -> {
             long receivedAtNanos = System.nanoTime();
-opened.receivedAtNanos = receivedAtNanos;
-executor.execute(() -> handlePush(opened, push, receivedAtNanos));
+            opened.receivedAtNanos = receivedAtNanos;
+            executor.execute(() -> handlePush(opened, push, receivedAtNanos));
         });
         changedBuckets.clear();
         changedUserKeys.clear();
@@ -259,7 +259,8 @@ executor.execute(() -> handlePush(opened, push, receivedAtNanos));
 
     private <Q> void callMember(Session target, RpcMethod<Q, Boolean> method, Q request) {
         long sentAtNanos = System.nanoTime();
-rpc.call(target.member, method, request, CALL_TIMEOUT).whenComplete((response, failure) -> target.roundTripNanos = System.nanoTime() - sentAtNanos)
+        rpc.call(target.member, method, request, CALL_TIMEOUT)
+                .whenComplete((response, failure) -> target.roundTripNanos = System.nanoTime() - sentAtNanos)
                 .exceptionallyAsync(
                         failure -> {
                             if (target.equals(session)) {
@@ -295,9 +296,10 @@ rpc.call(target.member, method, request, CALL_TIMEOUT).whenComplete((response, f
             listener.onEntry(push.entry());
         }
         if (!push.entry().requests().isEmpty()) {
-// Clocks of different nodes are not comparable, so half of the last round trip estimates the transit time.
-stageTimer.record(sender.roundTripNanos / 2 + System.nanoTime() - receivedAtNanos, TimeUnit.NANOSECONDS); }
-acknowledgeBuckets(push.filterVersion(), newHead);
+            // Clocks of different nodes are not comparable, so half of the last round trip estimates the transit time.
+            stageTimer.record(sender.roundTripNanos / 2 + System.nanoTime() - receivedAtNanos, TimeUnit.NANOSECONDS);
+        }
+        acknowledgeBuckets(push.filterVersion(), newHead);
         if (sender.consumedBytes - sender.reportedBytes > FeedProtocol.WINDOW_BYTES / 4) {
             sendUpdate();
         }

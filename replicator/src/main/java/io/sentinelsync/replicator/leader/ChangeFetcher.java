@@ -8,9 +8,10 @@ import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ResumeToken;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;import java.util.concurrent.locks.LockSupport;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +57,10 @@ final class ChangeFetcher implements Runnable {
             leader.callProtocol((protocol, nowNanos) -> protocol.onCursorOpened(cursorId, nowNanos));
             while (!isStopped) {
                 long nextFetchNanos = System.nanoTime() + resources.getFetchIntervalNanos();
-dispatchBatch(cursor.fetchBatch(resources.getReplyBytes()));
+                dispatchBatch(cursor.fetchBatch(resources.getReplyBytes()));
                 leader.awaitAppendCapacity(this);
-// A round trip costs as much CPU as dozens of events, so a busy cursor lets events accumulate.
-LockSupport.parkNanos(nextFetchNanos - System.nanoTime());
+                // A round trip costs as much CPU as dozens of events, so a busy cursor lets events accumulate.
+                LockSupport.parkNanos(nextFetchNanos - System.nanoTime());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -1,6 +1,5 @@
 package io.sentinelsync.replicator.leader;
 
-import io.sentinelsync.sentinel.SentinelDocument;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -22,6 +21,7 @@ import io.sentinelsync.replicator.protocol.StreamEffects;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.ResumeToken;
 import java.security.SecureRandom;
 import java.util.List;
@@ -207,7 +207,11 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     synchronized void deliverEvents(
             long cursorId, List<StreamEvent> events, IndexOverlay.Prefetch prefetch, long fetchedAtNanos) {
         lastFetchNanos = fetchedAtNanos;
-for (StreamEvent event : events) { if (event instanceof StreamEvent.Sentinel sentinel && sentinel.content() instanceof SentinelDocument bump) { context.sentinel().recordDelivery(bump, fetchedAtNanos); } }
+        for (StreamEvent event : events) {
+            if (event instanceof StreamEvent.Sentinel sentinel && sentinel.content() instanceof SentinelDocument bump) {
+                context.sentinel().recordDelivery(bump, fetchedAtNanos);
+            }
+        }
         callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, prefetch, nowNanos));
     }
 
