@@ -3,8 +3,6 @@ package io.sentinelsync.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
 import io.sentinelsync.bench.BenchListener;
 import io.sentinelsync.bench.cluster.ClusterDescriptor;
@@ -14,6 +12,7 @@ import io.sentinelsync.bench.run.BenchSettings;
 import io.sentinelsync.bench.run.Benchmark;
 import io.sentinelsync.bench.workload.Overrides;
 import io.sentinelsync.bench.workload.WorkloadFile;
+import io.sentinelsync.core.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -70,7 +69,7 @@ final class DemoCommand implements Callable<Integer> {
             LocalCluster.open(directory).close();
         }
         try {
-            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            Directories.deleteIfExists(directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcSettings;
+import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -140,7 +141,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private static Member createMember(int index) {
-        return new Member(new NodeId("n" + index), TestPorts.findFreeAddress());
+        return new Member(new NodeId("n" + index), FreePorts.allocateAddress());
     }
 
     private void defineNode(Member member, String zone, Set<Role> roles, List<Member> founders) {

@@ -20,6 +20,10 @@ public final class FreePorts {
 
     private FreePorts() {}
 
+    public static Address allocateAddress() {
+        return new Address("127.0.0.1", allocatePort());
+    }
+
     public static synchronized int allocatePort() {
         for (int attempt = 0; attempt < BLOCK_SIZE * BLOCK_COUNT; attempt++) {
             try {

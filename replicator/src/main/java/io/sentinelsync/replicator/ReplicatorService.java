@@ -15,6 +15,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.RocksIndex;
@@ -51,7 +52,7 @@ public final class ReplicatorService implements AutoCloseable {
     private final RocksResources rocksResources;
     private final Map<StreamId, StreamMember> members = new ConcurrentHashMap<>();
     private final ScheduledExecutorService executor =
-            Executors.newSingleThreadScheduledExecutor(NodeResources.createThreadFactory("replicator-placement"));
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("replicator-placement"));
     private final AtomicBoolean isReconciliationQueued = new AtomicBoolean();
     private final Metadata.Subscription subscription;
 

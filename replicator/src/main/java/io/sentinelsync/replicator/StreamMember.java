@@ -10,11 +10,11 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.raft.ReplicatedLog;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.replicator.index.RocksIndex;
-import io.sentinelsync.replicator.leader.NodeResources;
 import io.sentinelsync.replicator.leader.ReplicatorContext;
 import io.sentinelsync.replicator.leader.StreamLeader;
 import io.sentinelsync.replicator.leader.StreamSource;
@@ -80,7 +80,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
         statusReporter = new StatusReporter(stream.id(), context.cluster().getNodeId(), index);
         source = Suppliers.memoize(() -> new StreamSource(context, stream));
-        executor = new ScheduledThreadPoolExecutor(1, NodeResources.createThreadFactory("stream-" + stream.id()));
+        executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + stream.id()));
         publisher = feedServer.addStream(
                 stream.id(), new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log)));
     }

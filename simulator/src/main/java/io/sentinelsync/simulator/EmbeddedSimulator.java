@@ -59,8 +59,8 @@ public final class EmbeddedSimulator implements AutoCloseable {
 
     /** Returns nodes whose loopback ports are free now. */
     public static List<SimulatorConfig.Node> allocateNodes(int nodeCount) {
-        Iterator<Address> addresses = Stream.generate(() -> new Address("127.0.0.1", FreePorts.allocatePort()))
-                .iterator();
+        Iterator<Address> addresses =
+                Stream.generate(FreePorts::allocateAddress).iterator();
         return IntStream.rangeClosed(1, nodeCount)
                 .mapToObj(number -> new SimulatorConfig.Node(
                         new NodeId("source-" + number), addresses.next(), addresses.next(), addresses.next()))

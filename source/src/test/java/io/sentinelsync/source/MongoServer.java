@@ -11,11 +11,10 @@ import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
+import io.sentinelsync.core.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,9 +38,7 @@ public final class MongoServer implements AutoCloseable {
 
     private MongoServer(Path directory, List<String> programAndOptions) throws IOException {
         Files.createDirectories(directory);
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
+        port = FreePorts.allocatePort();
         logFile = directory.resolve("server.log");
         command = new ArrayList<>(programAndOptions);
         command.addAll(List.of(

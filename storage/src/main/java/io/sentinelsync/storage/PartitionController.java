@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.placement.CopyInventory;
@@ -17,7 +18,6 @@ import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.placement.PartitionPlanner;
 import io.sentinelsync.storage.placement.ResumeFloor;
 import io.sentinelsync.storage.protocol.NodeCalls;
-import io.sentinelsync.storage.replica.ReplicaEnvironment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -48,7 +48,7 @@ public final class PartitionController implements AutoCloseable {
     private final Feeds feeds;
     private final int copyCount;
     private final ScheduledExecutorService executor =
-            Executors.newScheduledThreadPool(2, ReplicaEnvironment.createThreadFactory("controller"));
+            Executors.newScheduledThreadPool(2, DaemonThreads.createFactory("storage-controller-%d"));
     private final Map<StreamId, Integer> lossCounts = new HashMap<>();
     private final Map<StreamId, Long> headIndexes = new ConcurrentHashMap<>();
     private final AtomicInteger underReplicatedCount = new AtomicInteger();

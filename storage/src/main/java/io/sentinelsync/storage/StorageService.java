@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksStore;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.protocol.StorageMethods;
@@ -47,7 +48,7 @@ public final class StorageService implements AutoCloseable {
     private final Map<StreamId, StreamReplica> replicas = new ConcurrentHashMap<>();
     private final Map<StreamId, CompletableFuture<?>> stoppingReplicas = new ConcurrentHashMap<>();
     private final ExecutorService statisticsExecutor =
-            Executors.newSingleThreadExecutor(ReplicaEnvironment.createThreadFactory("statistics"));
+            Executors.newSingleThreadExecutor(DaemonThreads.createFactory("storage-statistics-%d"));
     private final Metadata.Subscription subscription;
     private boolean closed;
 

@@ -7,7 +7,6 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.BenchListener;
 import io.sentinelsync.bench.access.Target;
@@ -19,6 +18,7 @@ import io.sentinelsync.bench.run.Benchmark;
 import io.sentinelsync.bench.workload.Invariant;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.WorkloadFile;
+import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
@@ -191,9 +191,7 @@ public final class BenchCommand implements Callable<Integer>, BenchListener {
         for (Path path : keepsLogs && !children.isEmpty()
                 ? Lists.transform(children, child -> child.resolve("data"))
                 : List.of(runDirectory)) {
-            if (Files.exists(path)) {
-                MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            Directories.deleteIfExists(path);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.sentinelsync.bench.fault;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.BenchListener;
@@ -11,6 +10,7 @@ import io.sentinelsync.bench.fleet.StreamView;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.ActionKind;
 import io.sentinelsync.bench.workload.Workload;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,10 +45,8 @@ public final class ActionRunner implements AutoCloseable {
     private final List<ActionOutcome> outcomes = new CopyOnWriteArrayList<>();
     private final AtomicInteger unfinishedCount = new AtomicInteger();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-    private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
-            .setNameFormat("bench-action-%d")
-            .setDaemon(true)
-            .build());
+    private final ExecutorService threads =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("bench-action-%d"));
 
     public ActionRunner(Fleet fleet, ActionExecutor executor, BenchListener listener, Consumer<Action> onStart) {
         this.fleet = fleet;

@@ -1,7 +1,5 @@
 package io.sentinelsync.bench.fault;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,12 +21,6 @@ final class DiskFaults {
         }
         try (Stream<Path> paths = Files.walk(directory)) {
             return paths.filter(Files::isRegularFile).sorted().toList();
-        }
-    }
-
-    static void deleteDirectory(Path directory) throws IOException {
-        if (Files.exists(directory)) {
-            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 

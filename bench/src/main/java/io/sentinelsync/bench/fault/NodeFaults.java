@@ -7,6 +7,7 @@ import io.sentinelsync.bench.cluster.LocalCluster;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.Action.Peer;
 import io.sentinelsync.bench.workload.ActionKind;
+import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
@@ -165,7 +166,7 @@ public final class NodeFaults {
             }
             case DESTROY_NODE -> {
                 killSilently(node, seconds);
-                DiskFaults.deleteDirectory(dataDirectory);
+                Directories.deleteIfExists(dataDirectory);
             }
             case TORN_LOG_TAIL -> {
                 cluster.killNode(node);
@@ -199,7 +200,7 @@ public final class NodeFaults {
         }
         EpochClock.sleepSeconds(seconds);
         cluster.killNode(node);
-        DiskFaults.deleteDirectory(dataDirectory);
+        Directories.deleteIfExists(dataDirectory);
         Files.move(copy, dataDirectory);
     }
 

@@ -1,8 +1,8 @@
 package io.sentinelsync.bench.generator;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.workload.Action;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,10 +18,8 @@ import java.util.stream.Stream;
 /** The generators of one machine, run in parallel. The first failure ends each call. */
 public final class GeneratorGroup implements AutoCloseable {
     private final List<Generator> generators = new CopyOnWriteArrayList<>();
-    private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
-            .setNameFormat("bench-generator-%d")
-            .setDaemon(true)
-            .build());
+    private final ExecutorService threads =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("bench-generator-%d"));
 
     public void addGenerator(Generator generator) {
         generators.add(generator);

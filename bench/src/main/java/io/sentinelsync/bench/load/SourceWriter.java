@@ -1,6 +1,5 @@
 package io.sentinelsync.bench.load;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ErrorCategory;
 import com.mongodb.MongoBulkWriteException;
@@ -21,6 +20,7 @@ import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.measure.Series;
 import io.sentinelsync.bench.measure.SeriesNames;
 import io.sentinelsync.bench.workload.WriteOperation;
+import io.sentinelsync.core.DaemonThreads;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -63,10 +63,8 @@ public final class SourceWriter implements AutoCloseable {
     private final Consumer<Observation> observations;
     private final Map<QueueKey, BlockingQueue<QueuedWrite>> queues = new ConcurrentHashMap<>();
     private final AtomicLong unacknowledgedCount = new AtomicLong();
-    private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
-            .setNameFormat("bench-writer-%d")
-            .setDaemon(true)
-            .build());
+    private final ExecutorService threads =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("bench-writer-%d"));
 
     /** A backend write waits up to {@code lingerMillis} for others to join its batch; an edit never waits. */
     public SourceWriter(

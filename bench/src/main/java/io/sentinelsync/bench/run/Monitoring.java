@@ -1,11 +1,11 @@
 package io.sentinelsync.bench.run;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.bench.measure.SampleRecorder;
 import io.sentinelsync.bench.monitor.Resnapshot;
 import io.sentinelsync.bench.monitor.ResourceMonitor;
 import io.sentinelsync.bench.monitor.StreamMonitor;
+import io.sentinelsync.core.DaemonThreads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,10 +66,8 @@ final class Monitoring implements AutoCloseable {
 
     /** Each task has its own thread, so that a node that does not answer delays no other reading. */
     private void startPoller(long intervalMillis, Runnable task) {
-        ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-                .setNameFormat("bench-monitor")
-                .setDaemon(true)
-                .build());
+        ScheduledExecutorService poller =
+                Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("bench-monitor"));
         pollers.add(poller);
         Runnable guardedTask = () -> {
             try {

@@ -1,9 +1,9 @@
 package io.sentinelsync.cluster.metadata;
 
-import io.sentinelsync.cluster.raft.DurableFiles;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.sentinelsync.cluster.metadata;
 
-import io.sentinelsync.cluster.raft.DurableFiles;
 import io.sentinelsync.cluster.raft.LogStateMachine;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -3,7 +3,6 @@ package io.sentinelsync.cluster.metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterError;
 import io.sentinelsync.cluster.raft.Member;
@@ -11,6 +10,7 @@ import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -227,7 +227,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
                 0,
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(1),
-                new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build(),
+                DaemonThreads.createFactory(name),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 

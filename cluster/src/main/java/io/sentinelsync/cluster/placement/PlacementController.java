@@ -3,12 +3,12 @@ package io.sentinelsync.cluster.placement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,12 +31,7 @@ public final class PlacementController implements AutoCloseable {
     private final Function<NodeId, NodeHealth> health;
     private final GroupReconciler reconciler;
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
-            1,
-            new ThreadFactoryBuilder()
-                    .setNameFormat("placement")
-                    .setDaemon(true)
-                    .build(),
-            new ThreadPoolExecutor.DiscardPolicy());
+            1, DaemonThreads.createFactory("placement"), new ThreadPoolExecutor.DiscardPolicy());
     private final Metadata.Subscription subscription;
     private CompletableFuture<?> runningUpdate = completedFuture(null);
 

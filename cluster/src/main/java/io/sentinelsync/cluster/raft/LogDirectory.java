@@ -4,12 +4,13 @@ import com.google.common.io.MoreFiles;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Directories;
+import io.sentinelsync.core.DurableFiles;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -137,17 +138,15 @@ final class LogDirectory {
     void discardLog() throws IOException {
         manifest = Manifest.EMPTY;
         if (Files.exists(getStorageDirectory())) {
-            Path discarded = Files.createDirectories(getTemporaryDirectory()).resolve("discarded");
-            DurableFiles.deleteTree(discarded);
-            Files.move(getStorageDirectory(), discarded, StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.syncPath(root);
-            DurableFiles.deleteTree(discarded);
+            DurableFiles.deleteDirectory(
+                    getStorageDirectory(),
+                    Files.createDirectories(getTemporaryDirectory()).resolve("discarded"));
         }
     }
 
     void deleteFiles() throws IOException {
         discardLog();
-        DurableFiles.deleteTree(root);
+        Directories.deleteIfExists(root);
     }
 
     @Override

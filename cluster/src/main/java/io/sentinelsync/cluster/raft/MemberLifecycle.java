@@ -1,5 +1,6 @@
 package io.sentinelsync.cluster.raft;
 
+import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +35,7 @@ final class MemberLifecycle {
         this.founding = founding;
         directory = group.getDirectory();
         self = group.getHost().self();
-        DurableFiles.deleteTree(directory.getTemporaryDirectory());
+        Directories.deleteIfExists(directory.getTemporaryDirectory());
         Files.createDirectories(directory.getTemporaryDirectory());
         stateIndex = Math.max(0, group.getStateMachine().getDurableIndex());
         inspectLog();

@@ -5,9 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
@@ -23,7 +23,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,13 +41,18 @@ final class RatisHost implements RaftHost {
     private final HostContext context;
     private final Map<Long, RatisLog> logs = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(createThreadFactory("raft-timer"));
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("raft-timer"));
 
     RatisHost(NodeId nodeId, Path directory, Rpc rpc, ClusterAdvisor advisor, Consumer<Throwable> onFatalError) {
         this.directory = directory;
         // Never shut down, so that late callbacks can still run; idle threads end by themselves.
         var pool = new ThreadPoolExecutor(
-                0, Integer.MAX_VALUE, 10, TimeUnit.SECONDS, new SynchronousQueue<>(), createThreadFactory("raft-%d"));
+                0,
+                Integer.MAX_VALUE,
+                10,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                DaemonThreads.createFactory("raft-%d"));
         context = new HostContext(
                 new Member(nodeId, rpc.getAddress()),
                 rpc,
@@ -174,12 +178,5 @@ final class RatisHost implements RaftHost {
                             .formatted(header.groupId(), context.self().id()));
         }
         return log;
-    }
-
-    private static ThreadFactory createThreadFactory(String nameFormat) {
-        return new ThreadFactoryBuilder()
-                .setNameFormat(nameFormat)
-                .setDaemon(true)
-                .build();
     }
 }

@@ -1,6 +1,8 @@
 package io.sentinelsync.cluster.raft;
 
 import com.google.common.io.MoreFiles;
+import io.sentinelsync.core.Directories;
+import io.sentinelsync.core.DurableFiles;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,12 +51,12 @@ final class SnapshotReceiver {
         }
         installer.accept(directory);
         chunkCount = 0;
-        DurableFiles.deleteTree(directory);
+        Directories.deleteIfExists(directory);
     }
 
     private void checkSequence(long id, int sequence) throws IOException {
         if (sequence == 0) {
-            DurableFiles.deleteTree(directory);
+            Directories.deleteIfExists(directory);
             Files.createDirectory(directory);
             transferId = id;
             chunkCount = 0;

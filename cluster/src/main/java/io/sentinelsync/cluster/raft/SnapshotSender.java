@@ -3,6 +3,7 @@ package io.sentinelsync.cluster.raft;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Directories;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -46,7 +47,7 @@ final class SnapshotSender {
             try {
                 transferFiles(directory, member.getAdapter().writeSnapshot(directory));
             } finally {
-                DurableFiles.deleteTree(directory);
+                Directories.deleteIfExists(directory);
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn(

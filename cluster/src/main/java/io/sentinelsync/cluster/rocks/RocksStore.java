@@ -3,8 +3,7 @@ package io.sentinelsync.cluster.rocks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,9 +93,7 @@ public final class RocksStore implements RocksReader, AutoCloseable {
     /** Deletes a closed database or a checkpoint, if {@code directory} exists. */
     public static void deleteDirectory(Path directory) {
         try {
-            if (Files.exists(directory)) {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            Directories.deleteIfExists(directory);
         } catch (IOException e) {
             throw new ServiceException(
                     RocksError.DATABASE_FAILED, "Cannot delete directory=%s: %s".formatted(directory, e), e);

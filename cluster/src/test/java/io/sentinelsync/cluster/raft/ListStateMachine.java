@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DurableFiles;
 import io.sentinelsync.core.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
@@ -134,7 +135,7 @@ class ReplicatedLogTest {
     void reportsLogWriteFailureAsFatal() throws IOException {
         try (var group = new TestGroup(directory, 1)) {
             group.commitEntries(1, 100);
-            DurableFiles.deleteTree(
+            Directories.deleteIfExists(
                     group.listSegments(0).firstEntry().getValue().getParent());
             CompletableFuture<Bytes> append = group.getNode(0).log().append(TestGroup.createEntry(0, 20_000_000));
             await().atMost(TestGroup.TIMEOUT).until(() -> !group.fatalErrors.isEmpty());

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
-import io.sentinelsync.cluster.TestPorts;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcSettings;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Directories;
+import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +43,7 @@ final class TestGroup implements AutoCloseable {
     private final Path directory;
     private final int founderCount;
     private final List<Member> members = IntStream.range(0, 5)
-            .mapToObj(index -> new Member(new NodeId("n" + index), TestPorts.findFreeAddress()))
+            .mapToObj(index -> new Member(new NodeId("n" + index), FreePorts.allocateAddress()))
             .toList();
     private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
     private int entrySeed;
@@ -95,7 +96,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     void wipeDisk(int index) throws IOException {
-        DurableFiles.deleteTree(getDirectory(index));
+        Directories.deleteIfExists(getDirectory(index));
     }
 
     void backUpDisk(int index) throws IOException {

@@ -7,13 +7,12 @@ import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DurableFiles;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.replicator.ReplicatorError;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -103,8 +102,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         store.close();
         deleteDatabase();
         if (sourceDirectory != null) {
-            Files.move(sourceDirectory, databaseDirectory, StandardCopyOption.ATOMIC_MOVE);
-            syncDirectory();
+            DurableFiles.movePath(sourceDirectory, databaseDirectory);
         }
         store = openStore();
         isCorrupted = false;
@@ -143,19 +141,8 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         return RocksStore.open(resources, databaseDirectory, List.of(FAMILY));
     }
 
-    /** Renames first, so that a crash leaves a whole database or none. */
     private void deleteDatabase() throws IOException {
-        Path obsoleteDirectory = directory.resolve("obsolete");
-        RocksStore.deleteDirectory(obsoleteDirectory);
-        Files.move(databaseDirectory, obsoleteDirectory, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory();
-        RocksStore.deleteDirectory(obsoleteDirectory);
-    }
-
-    private void syncDirectory() throws IOException {
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
+        DurableFiles.deleteDirectory(databaseDirectory, directory.resolve("obsolete"));
     }
 
     private ServiceException recordCorruption(ServiceException failure) {

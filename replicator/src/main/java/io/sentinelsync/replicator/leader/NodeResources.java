@@ -1,6 +1,6 @@
 package io.sentinelsync.replicator.leader;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 
 /** The threads and the memory that the streams of a node share. Memory is divided, so no stream waits for another. */
 public final class NodeResources implements AutoCloseable {
@@ -17,21 +16,15 @@ public final class NodeResources implements AutoCloseable {
 
     private final ReplicatorSettings settings;
     private final ExecutorService evaluationPool;
-    private final ExecutorService blockingPool = Executors.newCachedThreadPool(createThreadFactory("replicator-io-%d"));
+    private final ExecutorService blockingPool =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("replicator-io-%d"));
     private final Set<StreamId> ledStreams = ConcurrentHashMap.newKeySet();
     private final Set<StreamId> scanningStreams = ConcurrentHashMap.newKeySet();
 
     public NodeResources(ReplicatorSettings settings) {
         this.settings = settings;
-        evaluationPool =
-                Executors.newFixedThreadPool(settings.threadCount(), createThreadFactory("replicator-evaluation-%d"));
-    }
-
-    public static ThreadFactory createThreadFactory(String nameFormat) {
-        return new ThreadFactoryBuilder()
-                .setNameFormat(nameFormat)
-                .setDaemon(true)
-                .build();
+        evaluationPool = Executors.newFixedThreadPool(
+                settings.threadCount(), DaemonThreads.createFactory("replicator-evaluation-%d"));
     }
 
     /** Returns the pool for source and disk I/O. Each stream limits its own tasks. */

@@ -1,12 +1,12 @@
 package io.sentinelsync.server.migration;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.core.StreamId;
@@ -44,7 +44,7 @@ public final class MigrationController implements AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final Map<Set<StreamRecord>, MigrationPlanner> planners = new HashMap<>();
     private final ScheduledExecutorService executor =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("migration", true));
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("migration"));
 
     public MigrationController(ClusterContext context, Feeds feeds, SentinelStore sentinelStore) {
         this.context = context;

@@ -1,11 +1,11 @@
 package io.sentinelsync.server.verify;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.feed.PartitionFeed;
 import io.sentinelsync.cluster.feed.PartitionListener;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamHead;
@@ -53,10 +53,8 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     private final SyncRules rules;
     private final DocumentEvaluator evaluator;
     private final RowLedger ledger;
-    private final ExecutorService feedExecutor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
-            .setNameFormat("verify-feed")
-            .setDaemon(true)
-            .build());
+    private final ExecutorService feedExecutor =
+            Executors.newSingleThreadExecutor(DaemonThreads.createFactory("verify-feed"));
     private final PartitionFeed feed;
     private volatile StreamHead followedHead;
     private volatile @Nullable ServiceException feedFailure;

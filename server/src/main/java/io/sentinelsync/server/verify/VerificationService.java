@@ -1,6 +1,5 @@
 package io.sentinelsync.server.verify;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.feed.Feeds;
@@ -8,6 +7,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -39,8 +39,7 @@ public final class VerificationService implements AutoCloseable {
     private final String database;
     private final RocksResources resources;
     private final Path scratchDirectory;
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(
-            new ThreadFactoryBuilder().setNameFormat("verify").setDaemon(true).build());
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(DaemonThreads.createFactory("verify"));
     private @Nullable Findings latest;
 
     /** {@code scratchDirectory} is created and deleted as needed. */

@@ -2,19 +2,16 @@ package io.sentinelsync.simulator.replica;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.sentinelsync.cluster.raft.DurableFiles;
 import io.sentinelsync.cluster.raft.LogStateMachine;
 import io.sentinelsync.cluster.rocks.RocksResources;
-import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DurableFiles;
 import io.sentinelsync.simulator.SimulatorConfig;
 import io.sentinelsync.simulator.query.SeededDocuments;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -139,7 +136,7 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
     @Override
     public void installSnapshot(Path snapshotDirectory) throws IOException {
         deleteStore();
-        moveDurably(snapshotDirectory, directory);
+        DurableFiles.movePath(snapshotDirectory, directory);
         openStore();
     }
 
@@ -164,18 +161,9 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
         runningFlush = CompletableFuture.completedFuture(flushedIndex);
     }
 
-    /** Renames the directory first, so that a crash cannot leave a part of the database in its place. */
     private void deleteStore() throws IOException {
         store.close();
-        Path obsoleteDirectory = directory.resolveSibling("obsolete");
-        RocksStore.deleteDirectory(obsoleteDirectory);
-        moveDurably(directory, obsoleteDirectory);
-        RocksStore.deleteDirectory(obsoleteDirectory);
-    }
-
-    private static void moveDurably(Path source, Path target) throws IOException {
-        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(target.resolveSibling("."));
+        DurableFiles.deleteDirectory(directory, directory.resolveSibling("obsolete"));
     }
 
     private static LogHead createHead(Map<String, Long> counters, SourceState state) {

@@ -2,9 +2,9 @@ package io.sentinelsync.source.mongo;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.Chunk;
@@ -35,10 +35,8 @@ public final class MongoSource implements Source {
     private final Map<StreamId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
     private final TimeoutLevel scanTimeout;
     private final TimeoutLevel catalogTimeout;
-    private final ExecutorService cursorCleaner = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
-            .setNameFormat("source-cursor-cleaner-%d")
-            .setDaemon(true)
-            .build());
+    private final ExecutorService cursorCleaner =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("source-cursor-cleaner-%d"));
 
     /** What a stream's next cursor learns from its previous ones. */
     private record CursorHistory(TimeoutLevel timeout, AtomicReference<@Nullable ServerAddress> lastServer) {}

@@ -1,15 +1,14 @@
 package io.sentinelsync.storage.replica;
 
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.micrometer.core.instrument.Counter;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.storage.StorageSettings;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 
 /** What the replicas of one node share. */
 public final class ReplicaEnvironment implements AutoCloseable {
@@ -25,10 +24,11 @@ public final class ReplicaEnvironment implements AutoCloseable {
     final Counter copiedBytes;
 
     /** Runs flushes, copies and scrubs. Each replica has at most one task of each kind. */
-    final ExecutorService backgroundExecutor = Executors.newCachedThreadPool(createThreadFactory("background"));
+    final ExecutorService backgroundExecutor =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("storage-background-%d"));
 
     final ExecutorService compactionExecutor =
-            Executors.newFixedThreadPool(COMPACTION_THREAD_COUNT, createThreadFactory("compaction"));
+            Executors.newFixedThreadPool(COMPACTION_THREAD_COUNT, DaemonThreads.createFactory("storage-compaction-%d"));
 
     public ReplicaEnvironment(ClusterContext cluster, Feeds feeds, RocksResources resources, StorageSettings settings) {
         this.cluster = cluster;
@@ -39,13 +39,6 @@ public final class ReplicaEnvironment implements AutoCloseable {
         importLimiter = RateLimiter.create((double) settings.copyBytesPerSecond());
         appliedOperations = cluster.getMeterRegistry().counter("sentinelsync.storage.applied.operations");
         copiedBytes = cluster.getMeterRegistry().counter("sentinelsync.storage.copied.bytes");
-    }
-
-    public static ThreadFactory createThreadFactory(String purpose) {
-        return new ThreadFactoryBuilder()
-                .setNameFormat("storage-" + purpose + "-%d")
-                .setDaemon(true)
-                .build();
     }
 
     @Override

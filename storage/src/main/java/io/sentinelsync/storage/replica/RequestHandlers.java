@@ -3,6 +3,7 @@ package io.sentinelsync.storage.replica;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.ReadPoint;
@@ -118,7 +119,7 @@ public final class RequestHandlers implements AutoCloseable {
 
     private Pool createPool(String kind) {
         ExecutorService executor =
-                Executors.newFixedThreadPool(THREAD_COUNT, ReplicaEnvironment.createThreadFactory(kind));
+                Executors.newFixedThreadPool(THREAD_COUNT, DaemonThreads.createFactory("storage-" + kind + "-%d"));
         executors.add(executor);
         return new Pool(
                 executor, new Semaphore(MAX_PENDING_REQUESTS), meters.timer("sentinelsync.storage.read", "kind", kind));

@@ -5,6 +5,7 @@ import io.sentinelsync.cluster.feed.FeedError;
 import io.sentinelsync.cluster.rocks.RocksError;
 import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -42,7 +43,7 @@ public final class StreamReplica {
         this.streamId = streamId;
         this.directory = directory;
         executor =
-                Executors.newSingleThreadScheduledExecutor(ReplicaEnvironment.createThreadFactory(streamId.toString()));
+                Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("storage-" + streamId + "-%d"));
         submitTask(() -> openStore(true));
         PeriodicTasks.scheduleTask(
                 executor, () -> runGuarded(this::reconcileStore), 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
