@@ -60,6 +60,11 @@ final class LogInspector {
     static Summary inspectLog(
             LogDirectory directory, LogStateMachine stateMachine, long stateIndex, boolean replaceable)
             throws IOException {
+        for (Path segment : directory.listSegments().values()) {
+            // Ratis's reader reports a file that it cannot open, for example for lack of permission, as a torn one.
+            FileChannel.open(segment, StandardOpenOption.READ, StandardOpenOption.WRITE)
+                    .close();
+        }
         var inspector = new LogInspector(directory, stateIndex);
         try {
             return inspector.readSummary(stateMachine);

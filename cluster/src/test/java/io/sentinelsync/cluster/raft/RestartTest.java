@@ -1,12 +1,14 @@
 package io.sentinelsync.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.apache.ratis.util.function.CheckedRunnable;
@@ -40,6 +42,30 @@ class RestartTest {
                 group.startNodes(follower);
                 group.awaitConvergence();
             }
+        }
+    }
+
+    @Test
+    void keepsLogWhoseSegmentCannotBeOpened() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            group.awaitConvergence();
+            LogDirectory files = ((RatisLog) group.getNode(0).log())
+                    .getRunningMember()
+                    .getGroup()
+                    .getDirectory();
+            ListStateMachine state = group.getNode(0).state();
+            group.stopNodes(0);
+            Path segment = files.listSegments().lastEntry().getValue();
+            Path moved = Files.move(segment, directory.resolve("moved"));
+            // Permissions would not stop a test that runs as root.
+            Files.createSymbolicLink(segment, directory.resolve("absent"));
+
+            assertThatThrownBy(() -> LogInspector.inspectLog(files, state, 0, true))
+                    .isInstanceOf(IOException.class);
+
+            Files.move(moved, segment, StandardCopyOption.REPLACE_EXISTING);
+            group.startNodes(0);
+            group.awaitConvergence();
         }
     }
 
