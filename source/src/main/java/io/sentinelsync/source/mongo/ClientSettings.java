@@ -8,6 +8,7 @@ import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import com.mongodb.MongoNamespace;
+import com.mongodb.spi.dns.DnsClient;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
@@ -20,11 +21,13 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the driver's settings from {@link SourceSettings}. */
 final class ClientSettings {
@@ -39,13 +42,20 @@ final class ClientSettings {
 
     private ClientSettings() {}
 
-    static MongoClientSettings createSettings(SourceSettings settings) {
+    /** Checks {@code settings} without a DNS lookup. */
+    static void checkSettings(SourceSettings settings) {
+        createSettings(settings, (name, type) -> List.of());
+    }
+
+    /** Blocks on the lookup of a mongodb+srv URI's TXT record. A null {@code dnsClient} selects the driver's. */
+    static MongoClientSettings createSettings(SourceSettings settings, @Nullable DnsClient dnsClient) {
         checkDatabaseName(settings.database());
         long timeoutMillis = settings.operationTimeout().toMillis();
         Matcher caFile = CA_FILE_OPTION.matcher(settings.uri());
         String driverUri = TIMEOUT_OPTION.matcher(caFile.replaceAll("")).replaceAll("");
         MongoClientSettings.Builder builder = MongoClientSettings.builder()
-                .applyConnectionString(parseUri(driverUri))
+                .applyConnectionString(parseUri(driverUri, dnsClient))
+                .dnsClient(dnsClient)
                 .applicationName(APPLICATION_NAME)
                 .codecRegistry(ReplyCodec.createRegistry())
                 .retryReads(false)
@@ -61,9 +71,9 @@ final class ClientSettings {
     }
 
     /** Omits the driver's exception, whose message can quote any part of the URI. */
-    private static ConnectionString parseUri(String uri) {
+    private static ConnectionString parseUri(String uri, @Nullable DnsClient dnsClient) {
         try {
-            return new ConnectionString(uri);
+            return new ConnectionString(uri, dnsClient);
         } catch (IllegalArgumentException e) {
             throw new SourceException(
                     SourceError.SOURCE_SETTINGS_INVALID,

@@ -42,7 +42,7 @@ public final class MongoSource implements Source {
     private record CursorHistory(TimeoutLevel timeout, AtomicReference<@Nullable ServerAddress> lastServer) {}
 
     private MongoSource(SourceSettings settings) {
-        clients = new SourceClients(settings);
+        clients = new SourceClients(settings, null);
         sentinel = new SentinelCollection(clients);
         scanTimeout = new TimeoutLevel(settings.operationTimeout(), 1);
         catalogTimeout = new TimeoutLevel(settings.operationTimeout(), 0);

@@ -6,10 +6,15 @@ import com.mongodb.MongoClientSettings;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import com.mongodb.spi.dns.DnsClient;
+import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,24 +25,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceClients implements AutoCloseable {
     private static final Duration READ_CLIENT_HEARTBEAT = Duration.ofSeconds(2);
+    private static final Executor LOOKUP_RETRY = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, task -> {
+        var thread = new Thread(task, "source-dns");
+        thread.setDaemon(true);
+        thread.start();
+    });
 
     private final SourceSettings settings;
-    private final MongoClientSettings driverSettings;
+
     private final ServerHealth health = new ServerHealth();
     private final PinningServerSelector selector = new PinningServerSelector(health);
-    private final MongoClient writeClient;
+
     private final Map<Duration, MongoClient> readClients = new HashMap<>();
-    private boolean closed;
+    private volatile @Nullable MongoClientSettings driverSettings;
+    private volatile @Nullable MongoClient writeClient;
+    private volatile SourceException lookupFailure = DriverErrors.createClosedError(null);
+    private volatile boolean closed;
     private volatile @Nullable Dialect dialect;
 
-    SourceClients(SourceSettings settings) {
+    /** The driver needs a DNS lookup to parse a mongodb+srv URI. If that fails, it is retried in the background. */
+    SourceClients(SourceSettings settings, @Nullable DnsClient dnsClient) {
+        ClientSettings.checkSettings(settings);
         this.settings = settings;
-        driverSettings = ClientSettings.createSettings(settings);
-        writeClient = MongoClients.create(configureClient(settings.operationTimeout(), ServerHealth.HEARTBEAT_INTERVAL)
-                .applyToServerSettings(server -> server.addServerMonitorListener(health))
-                // A node that takes over as the sentinel writer already has an authenticated connection.
-                .applyToConnectionPoolSettings(pool -> pool.minSize(1))
-                .build());
+        resolveSettings(dnsClient);
     }
 
     /** Opens a session that reports its timeouts and slow replies to {@code timeout}. */
@@ -47,7 +57,8 @@ final class SourceClients implements AutoCloseable {
     }
 
     PinnedSession openWriteSession(Predicate<ServerAddress> preference) {
-        return new PinnedSession(writeClient, settings.database(), selector.createPin(preference), null);
+        return new PinnedSession(
+                requireResolved(writeClient), settings.database(), selector.createPin(preference), null);
     }
 
     /** Identifies the source again, because it can be sharded or replaced while the service runs. */
@@ -67,14 +78,46 @@ final class SourceClients implements AutoCloseable {
     }
 
     boolean hasWritableServer() {
-        return health.hasWritableServer();
+        return writeClient != null && health.hasWritableServer();
     }
 
     @Override
     public synchronized void close() {
         closed = true;
         readClients.values().forEach(MongoClient::close);
-        writeClient.close();
+        if (writeClient != null) {
+            writeClient.close();
+        }
+    }
+
+    private void resolveSettings(@Nullable DnsClient dnsClient) {
+        try {
+            driverSettings = ClientSettings.createSettings(settings, dnsClient);
+            createWriteClient();
+        } catch (SourceException e) {
+            lookupFailure = e;
+            if (!closed) {
+                LOOKUP_RETRY.execute(() -> resolveSettings(dnsClient));
+            }
+        }
+    }
+
+    private <T> T requireResolved(@Nullable T value) {
+        if (value == null) {
+            throw lookupFailure;
+        }
+        return value;
+    }
+
+    private synchronized void createWriteClient() {
+        if (!closed) {
+            writeClient =
+                    MongoClients.create(configureClient(settings.operationTimeout(), ServerHealth.HEARTBEAT_INTERVAL)
+                            .applyToServerSettings(server -> server.addServerMonitorListener(health))
+                            // A node that takes over as the sentinel writer already has an authenticated connection.
+                            .applyToConnectionPoolSettings(pool -> pool.minSize(1))
+                            .build());
+        }
     }
 
     private synchronized MongoClient getReadClient(Duration readTimeout) {
@@ -88,7 +131,7 @@ final class SourceClients implements AutoCloseable {
     }
 
     private MongoClientSettings.Builder configureClient(Duration readTimeout, Duration heartbeatInterval) {
-        return MongoClientSettings.builder(driverSettings)
+        return MongoClientSettings.builder(requireResolved(driverSettings))
                 .applyToSocketSettings(socket -> socket.readTimeout(readTimeout.toMillis(), MILLISECONDS))
                 .applyToServerSettings(server -> server.heartbeatFrequency(heartbeatInterval.toMillis(), MILLISECONDS))
                 .applyToClusterSettings(cluster -> cluster.serverSelector(selector));

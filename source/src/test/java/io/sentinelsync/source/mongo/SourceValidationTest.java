@@ -3,14 +3,23 @@ package io.sentinelsync.source.mongo;
 import static io.sentinelsync.source.mongo.MongoSourceFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
 import com.mongodb.MongoCommandException;
 import com.mongodb.ServerAddress;
+import com.mongodb.spi.dns.DnsClient;
+import com.mongodb.spi.dns.DnsException;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,10 +37,35 @@ class SourceValidationTest {
     void refusesInvalidUriWithoutQuotingIt(String uri) {
         SourceSettings settings = SourceSettings.createDefault(uri, "app");
 
-        assertThatThrownBy(() -> ClientSettings.createSettings(settings))
+        assertThatThrownBy(() -> ClientSettings.checkSettings(settings))
                 .hasFieldOrPropertyWithValue("code", "SOURCE_SETTINGS_INVALID")
                 .satisfies(error -> assertThat(Throwables.getStackTraceAsString(error) + settings)
                         .doesNotContain("hunter2"));
+    }
+
+    @Test
+    void startsDuringDnsOutageAndConnectsAfterIt() {
+        var isDnsAvailable = new AtomicBoolean();
+        Set<String> answeredTypes = ConcurrentHashMap.newKeySet();
+        DnsClient dnsClient = (name, type) -> {
+            if (!isDnsAvailable.get()) {
+                throw new DnsException("timeout", new IOException());
+            }
+            answeredTypes.add(type);
+            return List.of();
+        };
+
+        try (var clients =
+                new SourceClients(SourceSettings.createDefault("mongodb+srv://db.source.invalid", "app"), dnsClient)) {
+            assertThatThrownBy(() -> clients.openWriteSession(server -> true))
+                    .hasFieldOrPropertyWithValue("code", "SOURCE_UNAVAILABLE")
+                    .hasMessageContaining("DNS");
+            assertThat(clients.hasWritableServer()).isFalse();
+
+            isDnsAvailable.set(true);
+
+            await().atMost(Duration.ofSeconds(60)).until(() -> answeredTypes.contains("SRV"));
+        }
     }
 
     @Test
