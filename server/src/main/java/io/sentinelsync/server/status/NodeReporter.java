@@ -53,6 +53,7 @@ public final class NodeReporter implements AutoCloseable {
     private final Map<Long, Long> previousCounts = new HashMap<>();
     private final ScheduledFuture<?> timer;
     private long previousWriteCount;
+    private volatile boolean hasCaughtUp;
 
     public NodeReporter(
             ClusterContext context,
@@ -86,8 +87,12 @@ public final class NodeReporter implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
+    /** Returns false until the node's logs have caught up once, so that a rolling restart never stops two members of a group. */
     public boolean isReady() {
-        return gateway == null || gateway.isReady();
+        if (!hasCaughtUp && countRecoveringLogs() == 0) {
+            hasCaughtUp = true;
+        }
+        return hasCaughtUp && (gateway == null || gateway.isReady());
     }
 
     @Override
