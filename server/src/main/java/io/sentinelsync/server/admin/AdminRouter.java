@@ -108,6 +108,11 @@ public final class AdminRouter {
         isComplete = true;
     }
 
+    static ServiceException createUnauthorizedError() {
+        return new ServiceException(
+                ServerError.UNAUTHORIZED, "The header `Authorization: Bearer <admin.token>` is missing or wrong.");
+    }
+
     boolean isAuthorized(@Nullable String authorization) {
         return authorization != null && MessageDigest.isEqual(expectedAuthorization, authorization.getBytes(UTF_8));
     }
@@ -137,8 +142,7 @@ public final class AdminRouter {
             throw new ServiceException(ServerError.NODE_STARTING, "This node has not joined its cluster yet.");
         }
         if (!isAuthorized && !match.map(Route::isPublic).orElse(false)) {
-            throw new ServiceException(
-                    ServerError.UNAUTHORIZED, "The header `Authorization: Bearer <admin.token>` is missing or wrong.");
+            throw createUnauthorizedError();
         }
         Route route = match.orElseThrow(
                 () -> new ServiceException(ServerError.NOT_FOUND, "No route for %s %s.".formatted(method, uri.path())));

@@ -3,19 +3,23 @@ package io.sentinelsync.server.admin;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.rpc.TlsFiles;
 import io.sentinelsync.cluster.rpc.Transports;
@@ -65,6 +69,7 @@ public final class AdminServer implements AutoCloseable {
                     .addLast(
                             new HttpServerCodec(),
                             new HttpServerKeepAliveHandler(),
+                            new RequestFilter(),
                             new HttpObjectAggregator(MAX_REQUEST_BYTES),
                             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                             new RequestHandler());
@@ -77,11 +82,58 @@ public final class AdminServer implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
+    private static void writeResponse(ChannelHandlerContext context, Response response) {
+        var message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                Unpooled.wrappedBuffer(response.body().toByteBuffer()));
+        message.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length())
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
+        context.writeAndFlush(message);
+    }
+
+    /** Refuses a request before its body is buffered, and discards that body. */
+    private final class RequestFilter extends ChannelInboundHandlerAdapter {
+        private boolean isRefused;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (message instanceof HttpRequest request) {
+                boolean hasBody = HttpUtil.isTransferEncodingChunked(request)
+                        || !request.headers()
+                                .get(HttpHeaderNames.CONTENT_LENGTH, "0")
+                                .equals("0");
+                isRefused = hasBody && !router.isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+                if (!context.channel().isWritable()) {
+                    // The client sends requests without reading the responses.
+                    isRefused = true;
+                    context.close();
+                } else if (isRefused) {
+                    writeResponse(context, Response.fromFailure(AdminRouter.createUnauthorizedError()));
+                }
+            }
+            if (isRefused) {
+                ReferenceCountUtil.release(message);
+            } else {
+                context.fireChannelRead(message);
+            }
+        }
+    }
+
     private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         private volatile boolean isHandling;
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            if (request.decoderResult().isFailure() || isHandling) {
+                // The aggregator also delivers a truncated body, and workers would answer pipelined requests out of
+                // order.
+                context.close();
+                return;
+            }
             String method = request.method().name();
             String uri = request.uri();
             if (!router.isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION))) {
@@ -116,16 +168,7 @@ public final class AdminServer implements AutoCloseable {
 
         private void sendResponse(ChannelHandlerContext context, Response response) {
             isHandling = false;
-            var message = new DefaultFullHttpResponse(
-                    HttpVersion.HTTP_1_1,
-                    HttpResponseStatus.valueOf(response.status()),
-                    Unpooled.wrappedBuffer(response.body().toByteBuffer()));
-            message.headers()
-                    .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                    .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length())
-                    .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-                    .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
-            context.writeAndFlush(message);
+            writeResponse(context, response);
         }
     }
 }

@@ -1,0 +1,79 @@
+package io.sentinelsync.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.FreePorts;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdminServerTest {
+    private final int port = FreePorts.allocatePort();
+    private final AdminRouter router = new AdminRouter("secret");
+    private final List<String> receivedBodies = new CopyOnWriteArrayList<>();
+
+    @AutoClose
+    final AdminServer server = new AdminServer(new Address("127.0.0.1", port), null, router);
+
+    @AutoClose
+    private Socket socket;
+
+    @BeforeEach
+    void connectSocket() throws IOException {
+        router.addCommand(
+                "PUT /value", request -> receivedBodies.add(request.body().toUtf8()));
+        router.addPublicRoute(
+                "GET /large", request -> new AdminRouter.Response(200, "text/plain", Bytes.wrap(new byte[32 << 20])));
+        router.markComplete();
+        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(30_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Content-Length: 16000000", "Transfer-Encoding: chunked"})
+    void refusesUnauthenticatedRequestBeforeItsBody(String framingHeader) throws IOException {
+        sendText("PUT /value HTTP/1.1\n" + framingHeader + "\n\n");
+
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 401");
+    }
+
+    @Test
+    void servesNextRequestAfterRefusedBody() throws IOException {
+        sendText("PUT /value HTTP/1.1\nContent-Length: 1\n\na");
+        sendText("PUT /value HTTP/1.1\nAuthorization: Bearer secret\nConnection: close\nContent-Length: 1\n\nb");
+
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).containsSubsequence(" 401 ", " 200 ");
+        assertThat(receivedBodies).containsExactly("b");
+    }
+
+    @Test
+    void ignoresRequestWithTruncatedBody() throws IOException {
+        sendText("PUT /value HTTP/1.1\nAuthorization: Bearer secret\nTransfer-Encoding: chunked\n\n1\na\nzz\n");
+
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        assertThat(receivedBodies).isEmpty();
+    }
+
+    @Test
+    void closesConnectionInsteadOfQueueingUnreadResponses() throws IOException {
+        sendText("GET /large HTTP/1.1\n\n".repeat(8) + "GET /large HTTP/1.0\n\n");
+
+        assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                .isLessThan(8L * (32 << 20));
+    }
+
+    private void sendText(String text) throws IOException {
+        socket.getOutputStream().write(text.replace("\n", "\r\n").getBytes(UTF_8));
+    }
+}
