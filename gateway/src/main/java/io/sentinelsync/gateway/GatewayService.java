@@ -13,7 +13,9 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.rpc.Transports;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.ObservedRequest;
@@ -199,6 +201,7 @@ public final class GatewayService implements AutoCloseable {
         }
         metadataVersion = snapshot.getVersion();
         applyLifecycle(snapshot);
+        transport.connections().reserveDescriptors(countLocalDatabases(snapshot));
         Set<String> deletedNames = new HashSet<>(hubs.keySet());
         for (RuleSetRecord ruleSet : snapshot.list(RuleSetRecord.TABLE)) {
             deletedNames.remove(ruleSet.name());
@@ -209,6 +212,17 @@ public final class GatewayService implements AutoCloseable {
             requireNonNull(hubs.remove(name))
                     .close(GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
         }
+    }
+
+    private long countLocalDatabases(MetadataSnapshot snapshot) {
+        List<StreamPlacement> streams = snapshot.list(StreamPlacement.TABLE);
+        boolean hasStorage = snapshot.get(NodeRecord.TABLE.getKey(cluster.getNodeId()))
+                .filter(node -> node.hasRole(Role.STORAGE))
+                .isPresent();
+        return (hasStorage ? streams.size() : 0)
+                + streams.stream()
+                        .filter(stream -> stream.hasMember(cluster.getNodeId()))
+                        .count();
     }
 
     /** Drains while an operator has taken this node out of service. */

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.core.Json;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,40 @@ class GatewayLimitsTest {
     }
 
     @Test
+    void appliesRateLimitBeforeParsingLargeBody() throws Exception {
+        try (var gateway = new GatewayFixture(Map.of("maxRequestsPerUserPerSecond", 1), null)) {
+            assertThat(requestStream(gateway, "x".repeat(100_000)).statusCode()).isEqualTo(400);
+            assertThat(requestStream(gateway, "x".repeat(1_000_000)).statusCode())
+                    .isEqualTo(429);
+        }
+    }
+
+    @Test
+    void countsLargeRequestAsSeveralConnections() throws Exception {
+        try (var gateway = new GatewayFixture(Map.of("maxConnectionsPerUser", 10), null)) {
+            String body = Json.encode(Map.of("parameters", Map.of("a", "x".repeat(1_000_000))))
+                    .toUtf8();
+            assertThat(gateway.openStream("ana", body).readCheckpoint()).isEmpty();
+
+            assertThat(requestStream(gateway, "{}").statusCode()).isEqualTo(429);
+        }
+    }
+
+    @Test
+    void refusesLargeParametersWithManySubscriptions() throws Exception {
+        try (var gateway = new GatewayFixture()) {
+            String body = Json.encode(Map.of(
+                            "parameters",
+                            Map.of("a", "x".repeat(10_000)),
+                            "streams",
+                            Map.of("subscriptions", Collections.nCopies(1000, Map.of("stream", "s")))))
+                    .toUtf8();
+
+            assertThat(requestStream(gateway, body).body()).contains("INVALID_REQUEST", "1000 subscriptions");
+        }
+    }
+
+    @Test
     void refusesCheckpointRequestsAboveLimit() throws Exception {
         try (var gateway = new GatewayFixture(Map.of("maxPendingRequests", 1), null)) {
             var accepted = gateway.sendRequest(gateway.createRequest("/write-checkpoint2.json", "ana", null));
@@ -87,5 +123,10 @@ class GatewayLimitsTest {
 
             assertThat(gateway.openStream("ben", "{}").readCheckpoint()).isEmpty();
         }
+    }
+
+    private static HttpResponse<String> requestStream(GatewayFixture gateway, String body) throws Exception {
+        return gateway.sendRequest(gateway.createRequest("/sync/stream", "ana", body))
+                .get();
     }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelTablet;
@@ -17,6 +18,7 @@ import java.net.URI;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -76,6 +78,33 @@ class RSocketEndpointTest {
 
         assertThat(receiveLine()).isTrue();
         assertThat(tablet.getRows()).containsEntry("jobs/1", "inspect");
+    }
+
+    @Test
+    void fragmentsLineAboveFrameLimitForOneCredit() throws Exception {
+        String content = "x".repeat(9 << 20);
+        gateway.publishDocument("jobs", "0", "ana", content);
+        gateway.publishDocument("jobs", "1", "ana", content);
+        sendSetup("application/json", GatewayFixture.createAuthorization("ana"));
+        sendStreamRequest("application/json", 3);
+        receiveLine();
+
+        RSocketFrame first = frames.take();
+        RSocketFrame last = frames.take();
+
+        assertThat(first.body().length()).isEqualTo(0xFFFFFF - 6);
+        assertThat(List.of(first.flags(), last.flags())).containsExactly(0xA0, 0x20);
+        tablet.receiveLine(HttpSyncStream.decodeBson(
+                new BinaryWriter().writeRaw(first.body()).writeRaw(last.body()).toArray()));
+        assertThat(receiveLine()).isTrue();
+        assertThat(tablet.getRows().get("jobs/1")).hasSameSizeAs(content);
+    }
+
+    @Test
+    void rejectsLargeMetadataWithoutParsingIt() throws Exception {
+        sendSetup("application/json", "\"".repeat(100_000));
+
+        assertThat(frames.take().body().toUtf8()).contains("metadata exceeds");
     }
 
     @Test

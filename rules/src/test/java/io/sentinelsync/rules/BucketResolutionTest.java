@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,17 @@ class BucketResolutionTest {
         assertThatThrownBy(() -> fixture.resolveBuckets(createRequest(claims, new Subscription("small", "{}", null))))
                 .matches(failure -> ServiceException.hasCode(failure, RulesError.TOO_MANY_BUCKETS))
                 .hasMessageContaining("Rule 'large'");
+    }
+
+    @Test
+    void boundsProductOfSubscriptionsAndBuckets() {
+        var fixture = new RulesFixture(formatStream("SELECT _id AS id FROM t WHERE a IN auth.parameter('k')"));
+        RequestContext request = createRequest(
+                "{'k':" + IntStream.range(0, 1000).boxed().toList() + "}",
+                Collections.nCopies(1000, new Subscription("s", "{}", null)).toArray(Subscription[]::new));
+
+        assertThatThrownBy(() -> fixture.resolveBuckets(request))
+                .matches(failure -> ServiceException.hasCode(failure, RulesError.TOO_MANY_BUCKETS));
     }
 
     @Test

@@ -26,7 +26,7 @@ import org.rocksdb.WriteBufferManager;
  */
 public final class RocksResources implements AutoCloseable {
     private static final long MIB = 1 << 20;
-    private static final int MAX_OPEN_FILES_PER_DATABASE = 128;
+    public static final int MAX_OPEN_FILES_PER_DATABASE = 128;
     private static final int BACKGROUND_THREAD_COUNT =
             Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
 

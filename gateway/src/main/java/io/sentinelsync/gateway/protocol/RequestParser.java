@@ -31,6 +31,7 @@ public final class RequestParser {
     private static final int MAX_NESTING_DEPTH = 32;
     private static final int MAX_SUBSCRIPTIONS = 10_000;
     private static final int MAX_CLIENT_ID_LENGTH = 256;
+    private static final int MAX_EVALUATED_PARAMETER_LENGTH = 4 << 20;
     private static final int MAX_PRIORITY = 3;
     private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
@@ -75,6 +76,17 @@ public final class RequestParser {
                 getParametersJson(body),
                 getField(streams, "include_defaults", JsonNodeType.BOOLEAN).asBoolean(true),
                 parseSubscriptions(getField(streams, "subscriptions", JsonNodeType.ARRAY)));
+        // The rules evaluate the connection's parameters once for each subscription.
+        if ((long) context.connectionParametersJson().length()
+                        * (1 + context.subscriptions().size())
+                > MAX_EVALUATED_PARAMETER_LENGTH) {
+            throw GatewayError.INVALID_REQUEST.createException(
+                    "The parameters have %d characters and are evaluated for the default streams and %d subscriptions; the limit is %d in total."
+                            .formatted(
+                                    context.connectionParametersJson().length(),
+                                    context.subscriptions().size(),
+                                    MAX_EVALUATED_PARAMETER_LENGTH));
+        }
         String clientId = getField(body, "client_id", JsonNodeType.STRING).asText("");
         return new StreamRequest(Ascii.truncate(clientId, MAX_CLIENT_ID_LENGTH, "..."), positions, context);
     }

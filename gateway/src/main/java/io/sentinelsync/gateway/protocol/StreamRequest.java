@@ -1,6 +1,7 @@
 package io.sentinelsync.gateway.protocol;
 
 import io.sentinelsync.rules.RequestContext;
+import io.sentinelsync.rules.Subscription;
 import java.util.Map;
 
 /**
@@ -8,4 +9,23 @@ import java.util.Map;
  *
  * @param positions the client's last operation ID by bucket name. The names grant no access
  */
-public record StreamRequest(String clientId, Map<String, Long> positions, RequestContext context) {}
+public record StreamRequest(String clientId, Map<String, Long> positions, RequestContext context) {
+    /** A request counts once more against its user's limits for each multiple of this size. */
+    public static final int BYTES_PER_WEIGHT = 32 * 1024;
+
+    private static final int ELEMENT_OVERHEAD_BYTES = 96;
+
+    /** Returns the number of connections as which the request counts, by the memory that a session retains for it. */
+    public int computeWeight() {
+        int byteCount = context.connectionParametersJson().length();
+        for (String bucket : positions.keySet()) {
+            byteCount += ELEMENT_OVERHEAD_BYTES + bucket.length();
+        }
+        for (Subscription subscription : context.subscriptions()) {
+            byteCount += ELEMENT_OVERHEAD_BYTES
+                    + subscription.stream().length()
+                    + subscription.parametersJson().length();
+        }
+        return 1 + byteCount / BYTES_PER_WEIGHT;
+    }
+}

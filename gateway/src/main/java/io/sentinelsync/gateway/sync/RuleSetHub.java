@@ -132,6 +132,14 @@ public final class RuleSetHub {
         return answer;
     }
 
+    /** Counts {@code requestCount} requests against the user's rate limit, and fails if that exceeds it. */
+    public CompletableFuture<Void> countRequests(long userKey, int requestCount) {
+        return CompletableFuture.runAsync(
+                () -> rateLimiter.countRequests(
+                        userKey, requestCount, environment.nanoClock().getAsLong()),
+                scheduler);
+    }
+
     public CompletableFuture<UserInspection> inspectUser(NodeId nodeId, long userKey) {
         return CompletableFuture.supplyAsync(
                 () -> {
@@ -208,15 +216,17 @@ public final class RuleSetHub {
             throw GatewayError.GATEWAY_UNAVAILABLE.createException(
                     "This node no longer serves ruleSet=%s.".formatted(name));
         }
-        rateLimiter.countRequest(userKey, environment.nanoClock().getAsLong());
+        rateLimiter.countRequests(userKey, 1, environment.nanoClock().getAsLong());
     }
 
     private void registerSession(Session session) {
         admitRequest(session.getUserKey());
         List<Session> userSessions = sessionsByUser.get(session.getUserKey());
-        if (userSessions.size() >= environment.limits().maxConnectionsPerUser()) {
+        int maxConnections = environment.limits().maxConnectionsPerUser();
+        if (userSessions.stream().mapToInt(Session::getWeight).sum() >= maxConnections) {
             throw GatewayError.LIMIT_EXCEEDED.createException(
-                    "The user has maxConnectionsPerUser=%d sync streams on this node.".formatted(userSessions.size()));
+                    "The user has maxConnectionsPerUser=%d sync streams on this node; one with a large request counts as several."
+                            .formatted(maxConnections));
         }
         userSessions.add(session);
     }

@@ -24,6 +24,7 @@ public final class Session {
 
     private final RuleSetHub hub;
     private final long userKey;
+    private final int weight;
     private final String clientId;
     private final SessionOutput output;
     private final BucketSelection selection;
@@ -45,6 +46,7 @@ public final class Session {
     Session(RuleSetHub hub, long userKey, StreamRequest request, SessionOutput output) {
         this.hub = hub;
         this.userKey = userKey;
+        this.weight = request.computeWeight();
         this.clientId = request.clientId();
         this.output = output;
         this.selection = new BucketSelection(request);
@@ -63,6 +65,10 @@ public final class Session {
 
     RuleSetHub getHub() {
         return hub;
+    }
+
+    int getWeight() {
+        return weight;
     }
 
     long getUserKey() {

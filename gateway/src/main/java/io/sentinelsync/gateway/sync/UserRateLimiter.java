@@ -18,13 +18,13 @@ final class UserRateLimiter {
         this.windowStartNanos = nowNanos;
     }
 
-    /** Counts a request, and throws LIMIT_EXCEEDED if the user has made too many. */
-    void countRequest(long userKey, long nowNanos) {
+    /** Counts requests, and throws LIMIT_EXCEEDED if the user has made too many. */
+    void countRequests(long userKey, int requestCount, long nowNanos) {
         if (nowNanos - windowStartNanos >= WINDOW.toNanos()) {
             windowStartNanos = nowNanos;
             requestCounts = new HashMap<>();
         }
-        if (requestCounts.merge(userKey, 1, Integer::sum) > maxRequestsPerSecond * WINDOW.toSeconds()) {
+        if (requestCounts.merge(userKey, requestCount, Integer::sum) > maxRequestsPerSecond * WINDOW.toSeconds()) {
             throw GatewayError.LIMIT_EXCEEDED.createException(
                     "The user exceeds maxRequestsPerUserPerSecond=%d.".formatted(maxRequestsPerSecond));
         }

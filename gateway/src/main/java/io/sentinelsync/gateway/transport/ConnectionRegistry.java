@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import java.lang.management.ManagementFactory;
@@ -19,7 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Counts a gateway's sockets and sync streams, decides whether it accepts more, and disconnects them in bulk. Thread-safe. */
 public final class ConnectionRegistry {
-    /** File descriptors that tablets cannot take from logs, storage files and connections between nodes. */
+    /** File descriptors that tablets cannot take from logs and from connections to nodes and the source. */
     private static final long RESERVED_DESCRIPTORS = 1024;
 
     private static final int RECONNECTS_PER_MILLISECOND = 10;
@@ -28,16 +29,31 @@ public final class ConnectionRegistry {
     private final Set<StreamConnection> streams = ConcurrentHashMap.newKeySet();
     private final Map<EventLoop, WriteScheduler> writeSchedulers = new ConcurrentHashMap<>();
     private final AtomicInteger socketCount = new AtomicInteger();
-    private final long maxSocketCount;
-    private final long maxStreamCount;
+    private final int maxConnections;
+    private final long descriptorLimit;
+    private volatile long maxSocketCount;
+    private volatile long maxStreamCount;
     private volatile boolean isDraining;
     private volatile boolean isClusterReachable = true;
 
     public ConnectionRegistry(int maxConnections) {
-        long descriptorLimit = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                ? unix.getMaxFileDescriptorCount()
-                : Integer.MAX_VALUE;
-        long availableDescriptors = descriptorLimit - Math.min(RESERVED_DESCRIPTORS, descriptorLimit / 2);
+        this(
+                maxConnections,
+                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                        ? unix.getMaxFileDescriptorCount()
+                        : Integer.MAX_VALUE);
+    }
+
+    ConnectionRegistry(int maxConnections, long descriptorLimit) {
+        this.maxConnections = maxConnections;
+        this.descriptorLimit = descriptorLimit;
+        reserveDescriptors(0);
+    }
+
+    /** Leaves file descriptors for {@code databaseCount} databases, because one that cannot open a file stops the node. */
+    public void reserveDescriptors(long databaseCount) {
+        long reservedCount = RESERVED_DESCRIPTORS + databaseCount * RocksResources.MAX_OPEN_FILES_PER_DATABASE;
+        long availableDescriptors = descriptorLimit - Math.min(reservedCount, descriptorLimit - descriptorLimit / 8);
         // The difference between the two limits is for checkpoint requests and probes.
         maxSocketCount = Math.min(availableDescriptors, 2L * maxConnections + RESERVED_DESCRIPTORS);
         maxStreamCount = Math.min(maxConnections, maxSocketCount - maxSocketCount / 50);

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes the HTTP requests of one socket, one at a time. */
 final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    static final int MAX_HEADER_BYTES = 40 * 1024;
+
     /** Above the 60 s for which load balancers commonly keep an idle connection. */
     private static final long REQUEST_TIMEOUT_SECONDS = 65;
     /** The only request ID that is certain not to follow an edit. */
@@ -54,7 +56,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
         channel.pipeline()
                 .addLast(
                         uploadLimiter,
-                        new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(40 * 1024)),
+                        new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
                         handler.new BodyAggregator(),
                         handler);
         handler.awaitRequest();
@@ -79,7 +81,6 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
             return;
         }
         cancelRequestTimer();
-        uploadLimiter.releaseBytes();
         try {
             routeRequest(request);
         } catch (ServiceException e) {
@@ -103,11 +104,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
         String route = request.method().name() + " " + path.route();
         switch (route) {
             case "POST " + RequestPath.SYNC_STREAM ->
-                authenticateThen(
-                        request,
-                        path,
-                        caller -> new HttpStreamConnection(channel, context, caller.user(), request)
-                                .openSession(caller, parseBody(request, body)));
+                authenticateThen(request, path, caller -> openStream(request, caller, body));
             case "GET " + RequestPath.SYNC_STREAM ->
                 RSocketHandler.upgradeChannel(channel, request, path.ruleSet(), context, uploadLimiter);
             case "GET /write-checkpoint2.json" ->
@@ -116,11 +113,21 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
                         path,
                         caller -> answerCheckpointRequest(request, caller, "write_checkpoint", false, arrivedAtNanos));
             case "POST /sync/checkpoint-request" ->
-                authenticateThen(request, path, caller -> {
-                    boolean isSeed =
-                            RequestParser.parseCheckpointRequestId(parseBody(request, body)) == SEED_REQUEST_ID;
-                    answerCheckpointRequest(request, caller, "checkpoint_request_id", isSeed, arrivedAtNanos);
-                });
+                authenticateThen(
+                        request,
+                        path,
+                        caller -> continueOnLoop(
+                                request,
+                                context.parseRequest(
+                                        caller,
+                                        body.length,
+                                        () -> RequestParser.parseCheckpointRequestId(parseBody(request, body))),
+                                requestId -> answerCheckpointRequest(
+                                        request,
+                                        caller,
+                                        "checkpoint_request_id",
+                                        requestId == SEED_REQUEST_ID,
+                                        arrivedAtNanos)));
             case "GET /probes/startup", "GET /probes/liveness" -> sendJson(request, Map.of("started", true));
             case "GET /probes/readiness" -> {
                 context.connections().checkAvailable();
@@ -128,6 +135,14 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
             }
             default -> throw GatewayError.ROUTE_NOT_FOUND.createException("There is no route %s.".formatted(route));
         }
+    }
+
+    private void openStream(HttpRequest request, Caller caller, byte[] body) {
+        continueOnLoop(
+                request, context.parseStreamRequest(caller, body.length, () -> parseBody(request, body)), parsed -> {
+                    uploadLimiter.releaseBytes();
+                    new HttpStreamConnection(channel, context, caller.user(), request).openSession(caller, parsed);
+                });
     }
 
     private static JsonNode parseBody(HttpRequest request, byte[] body) {
@@ -185,6 +200,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
                 && channel.isWritable()
                 && context.connections().allowsIdleSockets();
         HttpUtil.setKeepAlive(response, keepAlive);
+        uploadLimiter.releaseBytes();
         awaitRequest();
         channel.writeAndFlush(response)
                 .addListener(keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);

@@ -133,9 +133,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     private void handleSetup(RSocketFrame.Setup setup) {
         hasBsonMetadata = isBson(setup.metadataType());
         hasBsonData = isBson(setup.dataType());
-        String token = parsePayload(setup.payload().metadata(), hasBsonMetadata)
-                .path("token")
-                .textValue();
+        String token = parseMetadata(setup.payload().metadata()).path("token").textValue();
         List<RSocketFrame> frames = new ArrayList<>();
         deferredFrames = frames;
         context.authenticateCaller(ruleSet, token)
@@ -154,17 +152,32 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
 
     private void openStream(Caller authenticated, int streamId, RSocketFrame.Demand demand) {
-        String route = parsePayload(demand.payload().metadata(), hasBsonMetadata)
-                .path("path")
-                .asText();
+        String route = parseMetadata(demand.payload().metadata()).path("path").asText();
         if (!route.equals(RequestPath.SYNC_STREAM)) {
             throw GatewayError.ROUTE_NOT_FOUND.createException(
                     "Expected the metadata path %s.".formatted(RequestPath.SYNC_STREAM));
         }
         requestTimer.cancel(false);
-        stream = new RSocketStreamConnection(channel, context, authenticated.user(), streamId);
-        stream.addCredit(demand.credit());
-        stream.openSession(authenticated, parsePayload(demand.payload().data(), hasBsonData));
+        var opened = new RSocketStreamConnection(channel, context, authenticated.user(), streamId);
+        stream = opened;
+        opened.addCredit(demand.credit());
+        Bytes data = demand.payload().data();
+        context.parseStreamRequest(authenticated, data.length(), () -> parsePayload(data, hasBsonData))
+                .thenAcceptAsync(request -> opened.openSession(authenticated, request), channel.eventLoop())
+                .exceptionallyAsync(
+                        failure -> {
+                            failConnection(streamId, ServiceException.from(failure));
+                            return null;
+                        },
+                        channel.eventLoop());
+    }
+
+    private JsonNode parseMetadata(Bytes metadata) {
+        if (metadata.length() > HttpRequestHandler.MAX_HEADER_BYTES) {
+            throw GatewayError.REQUEST_TOO_LARGE.createException(
+                    "The RSocket metadata exceeds %d bytes.".formatted(HttpRequestHandler.MAX_HEADER_BYTES));
+        }
+        return parsePayload(metadata, hasBsonMetadata);
     }
 
     private static boolean isBson(String mediaType) {

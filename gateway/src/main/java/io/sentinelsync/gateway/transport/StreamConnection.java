@@ -3,7 +3,6 @@ package io.sentinelsync.gateway.transport;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Ints;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,7 +10,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
-import io.sentinelsync.gateway.protocol.RequestParser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.gateway.sync.Session;
@@ -24,6 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Priority;
 
 /**
  * The part of a sync stream's socket that all transports share: the queue of lines, backpressure, keepalives and token
@@ -85,9 +84,7 @@ abstract class StreamConnection implements SessionOutput {
     abstract ChannelFuture writeFailure(ServiceException failure, boolean isResponseStarted);
 
     /** Opens the session, unless the channel has closed. Throws if the node refuses the connection. */
-    final void openSession(Caller caller, JsonNode requestBody) {
-        StreamRequest request =
-                RequestParser.parseStreamRequest(requestBody, caller.user().claimsJson());
+    final void openSession(Caller caller, StreamRequest request) {
         if (!channel.isActive()) {
             return;
         }

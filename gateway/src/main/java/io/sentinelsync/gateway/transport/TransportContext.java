@@ -1,13 +1,17 @@
 package io.sentinelsync.gateway.transport;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewayLimits;
 import io.sentinelsync.gateway.auth.TokenVerifier;
+import io.sentinelsync.gateway.protocol.RequestParser;
+import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.sync.RuleSetHub;
 import io.sentinelsync.gateway.sync.SendBudget;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,24 @@ public record TransportContext(
         TransportMetrics metrics,
         Executor encodingExecutor,
         GatewayLimits limits) {
+    /** Runs {@code parser} at once for a small body. A large one passes the user's rate limit and is parsed by a worker. */
+    <T> CompletableFuture<T> parseRequest(Caller caller, int byteCount, Supplier<T> parser) {
+        int weight = byteCount / StreamRequest.BYTES_PER_WEIGHT;
+        return weight == 0
+                ? CompletableFuture.supplyAsync(parser, Runnable::run)
+                : caller.hub()
+                        .countRequests(caller.user().computeUserKey(), weight)
+                        .thenApplyAsync(unused -> parser.get(), encodingExecutor);
+    }
+
+    CompletableFuture<StreamRequest> parseStreamRequest(Caller caller, int byteCount, Supplier<JsonNode> bodyParser) {
+        return parseRequest(
+                caller,
+                byteCount,
+                () -> RequestParser.parseStreamRequest(
+                        bodyParser.get(), caller.user().claimsJson()));
+    }
+
     /** Verifies the token first, so that only its holders can learn which rule sets exist. */
     CompletableFuture<Caller> authenticateCaller(String ruleSet, @Nullable String authorization) {
         return tokenVerifier.verifyAuthorization(authorization).thenApply(user -> {

@@ -20,7 +20,7 @@ final class UploadLimiter extends ChannelInboundHandlerAdapter {
         this.metrics = metrics;
     }
 
-    /** Reports that the bytes read so far have become a complete message. */
+    /** Reports that the bytes read so far are no longer buffered. */
     void releaseBytes() {
         bufferedBytes = 0;
         if (hasPermit) {

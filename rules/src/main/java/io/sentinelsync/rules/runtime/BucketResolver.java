@@ -28,6 +28,9 @@ final class BucketResolver {
     private static final Comparator<ResolvedBucket> BUCKET_ORDER =
             Comparator.comparingInt(ResolvedBucket::priority).thenComparing(ResolvedBucket::name);
 
+    /** A checkpoint lists every subscription of every bucket. */
+    private static final int MAX_ADDITIONAL_REASON_COUNT = 100_000;
+
     private record Rule(ResolvedStream stream, List<GrantEvaluator> grants) {}
 
     private final List<Rule> rules = new ArrayList<>();
@@ -62,6 +65,8 @@ final class BucketResolver {
         private final LazyObject connectionParameters;
         private final Map<String, ResolvedBucket> buckets = new HashMap<>();
         private final List<ResolvedStream> streams = new ArrayList<>();
+        private final Map<String, List<SubscriptionReason>> mergedReasons = new HashMap<>();
+        private int additionalReasonCount;
         private String largestRuleName = "";
         private int largestRuleBucketCount;
         private int currentRuleBucketCount;
@@ -105,6 +110,8 @@ final class BucketResolver {
         }
 
         BucketResolution buildResolution() {
+            mergedReasons.forEach((name, reasons) -> buckets.computeIfPresent(
+                    name, (key, bucket) -> new ResolvedBucket(name, bucket.priority(), List.copyOf(reasons))));
             return new BucketResolution(
                     session.isComplete(),
                     ImmutableList.sortedCopyOf(BUCKET_ORDER, buckets.values()),
@@ -136,7 +143,7 @@ final class BucketResolver {
 
         private void addBucket(ResolvedBucket bucket, String ruleName) {
             int previousCount = buckets.size();
-            buckets.merge(bucket.name(), bucket, BucketResolver::mergeBuckets);
+            buckets.merge(bucket.name(), bucket, (existing, added) -> mergeBuckets(existing, added, ruleName));
             currentRuleBucketCount += buckets.size() - previousCount;
             if (currentRuleBucketCount > largestRuleBucketCount) {
                 largestRuleBucketCount = currentRuleBucketCount;
@@ -149,17 +156,19 @@ final class BucketResolver {
                         "buckets (at least %d from this rule)".formatted(largestRuleBucketCount));
             }
         }
-    }
 
-    private static ResolvedBucket mergeBuckets(ResolvedBucket existing, ResolvedBucket added) {
-        List<SubscriptionReason> reasons = existing.reasons();
-        // Subscriptions are resolved one after another, so only the last reason can be a duplicate.
-        if (!added.reasons().contains(reasons.get(reasons.size() - 1))) {
-            reasons = ImmutableList.<SubscriptionReason>builder()
-                    .addAll(reasons)
-                    .addAll(added.reasons())
-                    .build();
+        private ResolvedBucket mergeBuckets(ResolvedBucket existing, ResolvedBucket added, String ruleName) {
+            List<SubscriptionReason> reasons =
+                    mergedReasons.computeIfAbsent(existing.name(), name -> new ArrayList<>(existing.reasons()));
+            // Subscriptions are resolved one after another, so only the last reason can be a duplicate.
+            if (!added.reasons().contains(reasons.get(reasons.size() - 1))) {
+                reasons.addAll(added.reasons());
+                if (++additionalReasonCount > MAX_ADDITIONAL_REASON_COUNT) {
+                    throw LookupSession.createLimitError(
+                            ruleName, MAX_ADDITIONAL_REASON_COUNT, "repeated subscriptions to its buckets");
+                }
+            }
+            return added.priority() < existing.priority() ? added : existing;
         }
-        return new ResolvedBucket(existing.name(), Math.min(existing.priority(), added.priority()), reasons);
     }
 }
