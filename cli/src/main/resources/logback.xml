@@ -8,6 +8,8 @@
   </appender>
   <logger name="org.apache.ratis" level="ERROR"/>
   <logger name="org.mongodb.driver" level="WARN"/>
+  <!-- The service reports each failed source command itself, with a code and without a stack trace. -->
+  <logger name="org.mongodb.driver.connection" level="ERROR"/>
   <root level="INFO">
     <appender-ref ref="console"/>
   </root>

@@ -107,11 +107,21 @@ record LimitEvaluator(Workload workload, RunResult result, List<String> failedNo
         return problems;
     }
 
+    /** Uses the times at which faults ran, because the random schedule follows the cluster's recovery. */
     private long countRandomCauses(int stream, double second) {
-        return workload.randomFaults().stream()
-                .filter(fault ->
-                        fault.kind() == ActionKind.INVALIDATE_STREAM || fault.kind() == ActionKind.DAMAGE_SENTINEL)
-                .filter(fault -> fault.streams().contains(stream) && fault.atSeconds() <= second)
+        String name = workload.streams().get(stream).name();
+        long executedCount = result.actions().stream()
+                .filter(action -> action.second() <= second)
+                .filter(action -> action.action().equals(ActionKind.DAMAGE_SENTINEL.getFormatName())
+                        || (action.action().equals(ActionKind.INVALIDATE_STREAM.getFormatName())
+                                && action.targets().contains(name)))
                 .count();
+        long scriptedCount = workload.actions().stream()
+                .filter(fault -> fault.kind() == ActionKind.DAMAGE_SENTINEL
+                        || (fault.kind() == ActionKind.INVALIDATE_STREAM
+                                && fault.streams().contains(stream)))
+                .filter(fault -> fault.atSeconds() <= second)
+                .count();
+        return executedCount - scriptedCount;
     }
 }

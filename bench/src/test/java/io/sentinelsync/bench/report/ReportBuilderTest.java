@@ -94,6 +94,22 @@ class ReportBuilderTest {
     }
 
     @Test
+    void permitsOneResnapshotAfterEachRandomCauseThatRan() {
+        actions.add(new ActionOutcome("invalidate_stream", 10, 0, ActionOutcome.Status.RUN, List.of("field"), ""));
+        resnapshots.addAll(List.of(
+                new Resnapshot("field", 9, "early"),
+                new Resnapshot("field", 11, "caused"),
+                new Resnapshot("field", 12, "repeated"),
+                new Resnapshot("field_v2", 11, "unaffected")));
+
+        assertThat(createReport().problems())
+                .containsExactly(
+                        "Unexpected re-snapshot of stream field at 9.0 s: early",
+                        "Unexpected re-snapshot of stream field at 12.0 s: repeated",
+                        "Unexpected re-snapshot of stream field_v2 at 11.0 s: unaffected");
+    }
+
+    @Test
     void neverPassesWithActionNotRunOrLateGenerator() {
         actions.add(new ActionOutcome("slow_disk", 5, 0, ActionOutcome.Status.NOT_RUN, List.of(), "no compiler"));
         assertThat(createReport().verdict()).isEqualTo(Verdict.INCOMPLETE);

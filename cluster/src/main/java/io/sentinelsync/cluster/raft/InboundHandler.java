@@ -4,14 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -116,7 +119,7 @@ final class InboundHandler {
         }
         if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
                 && !division.getRaftConf().getCurrentPeers().isEmpty()) {
-            activateVoter(request.getServerRequest());
+            activateVoter();
         }
         // Ratis would ignore the vote of an empty member, which the floor makes safe, and would close a removed one.
         RequestVoteReplyProto reply = division.getRaftServer().requestVote(request).toBuilder()
@@ -134,20 +137,31 @@ final class InboundHandler {
         return new RaftProtocol.VoteReply(group.isUnverified(), reply);
     }
 
+    /** Returns whether this member is a voter that Ratis keeps from campaigning until {@link #activateVoter}. Thread-safe. */
+    boolean isInactiveVoter() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+                && division.getRaftConf().getCurrentPeers().stream()
+                        .anyMatch(peer -> peer.getId().equals(division.getId()));
+    }
+
     /**
-     * Ends Ratis's STARTING state, in which it refuses votes, with an empty heartbeat in the current term. Only a leader's
-     * message ends it otherwise, so a group that lost its leader while adding this member could never elect another.
+     * Ends Ratis's STARTING state, in which it neither votes nor campaigns, with an empty heartbeat in the current term.
+     * Only a leader's message ends it otherwise, so a group that lost its leader while adding this member could never
+     * elect another.
      */
-    private void activateVoter(RaftRpcRequestProto candidateRoute) throws IOException {
-        RaftPeerId leaderId = division.getInfo().getLeaderId();
+    void activateVoter() throws IOException {
+        RaftPeerId senderId = Optional.ofNullable(division.getInfo().getLeaderId())
+                .or(() -> division.getRaftConf().getAllPeers().stream()
+                        .map(RaftPeer::getId)
+                        .filter(id -> !id.equals(division.getId()))
+                        .findFirst())
+                .orElse(division.getId());
         division.getRaftServer()
                 .appendEntries(AppendEntriesRequestProto.newBuilder()
-                        .setServerRequest(
-                                leaderId == null
-                                        ? candidateRoute
-                                        : candidateRoute.toBuilder()
-                                                .setRequestorId(leaderId.toByteString())
-                                                .build())
+                        .setServerRequest(ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                                RaftGroupMemberId.valueOf(
+                                        senderId, division.getMemberId().getGroupId()),
+                                division.getId()))
                         .setLeaderTerm(division.getInfo().getCurrentTerm())
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build());

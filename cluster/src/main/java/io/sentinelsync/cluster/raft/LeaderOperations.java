@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -93,11 +94,18 @@ final class LeaderOperations {
             if (!target.contains(member.getHost().self())) {
                 throw new IOException("the leader cannot remove itself; transfer leadership first");
             }
-            // Ratis refuses a step in which the new members are a majority.
+            // A newly elected Ratis leader leaves a joint configuration without committing it first. That is safe only
+            // if
+            // every old majority intersects every new one, so each step changes one voter.
             Set<Member> voters = new LinkedHashSet<>(
                     RatisPeers.toMembers(division.getRaftConf().getCurrentPeers()));
             for (Member added : target) {
-                if (2 * target.stream().filter(voters::contains).count() <= target.size() && voters.add(added)) {
+                if (voters.add(added)) {
+                    commitConfiguration(voters);
+                }
+            }
+            for (Member removed : listFollowersBySilence()) {
+                if (!target.contains(removed) && voters.remove(removed)) {
                     commitConfiguration(voters);
                 }
             }
@@ -195,6 +203,15 @@ final class LeaderOperations {
             }
         });
         return extracted;
+    }
+
+    /** Returns the longest silent first, so that removing followers in this order keeps a quorum. */
+    private List<Member> listFollowersBySilence() {
+        return member.getAppenders().stream()
+                .map(appender -> Map.entry(appender.getMember(), appender.getSilenceNanos()))
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private void commitConfiguration(Collection<Member> voters) throws IOException {

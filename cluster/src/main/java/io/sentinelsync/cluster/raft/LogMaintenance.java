@@ -41,6 +41,7 @@ final class LogMaintenance {
         boolean reachable = false;
         for (PipelinedAppender appender : member.getAppenders()) {
             appender.onTick();
+            boolean isJoining = appender.isJoining();
             lowestIndex = Math.min(lowestIndex, appender.getMatchIndex());
             if (division.getRaftConf().getPeer(appender.getFollowerId()) != null) {
 
@@ -51,6 +52,11 @@ final class LogMaintenance {
                     hasFastFollower |= appender.isSyncFast();
                     reachable |= appender.reachesLeader();
                 }
+            } else if (!isJoining && appender.isRunning() && member.getAdapter().isLeading()) {
+                // Elected in a joint configuration, Ratis keeps the removed voter's appender and cannot add it again.
+                LOG.info("The leader of {} steps down after completing a membership change", member.getGroup());
+                member.getLeaderOperations().stepDown();
+                return;
             }
         }
         member.setReplicatedIndex(lowestIndex);

@@ -109,11 +109,16 @@ final class PipelinedAppender extends LogAppenderBase {
         return getFollower().getMatchIndex();
     }
 
+    /** Returns whether the follower is catching up before it enters the configuration. */
+    boolean isJoining() {
+        return getLeaderState().isFollowerBootstrapping(getFollower());
+    }
+
     /** Returns whether the follower could become leader now without a noticeable pause. */
     boolean canTakeOver() {
         return followerCanLead
                 && mode == Mode.STREAMING
-                && !getLeaderState().isFollowerBootstrapping(getFollower())
+                && !isJoining()
                 && getSilenceNanos() < MAX_SILENCE_NANOS
                 && getRaftLog().getLastCommittedIndex() - getMatchIndex() < MAX_LAG_TO_LEAD;
     }
@@ -300,7 +305,7 @@ final class PipelinedAppender extends LogAppenderBase {
         sendRequest(RaftProtocol.HEARTBEAT, matched == null ? EntryId.NONE : matched, List.of(), reply -> {
             if (reply != null && reply.getResult() == AppendResult.INCONSISTENCY) {
                 restartProbing(reply.getNextIndex());
-            } else if (reply != null && getLeaderState().isFollowerBootstrapping(getFollower())) {
+            } else if (reply != null && isJoining()) {
                 getLeaderState().onFollowerSuccessAppendEntries(getFollower());
             }
         });

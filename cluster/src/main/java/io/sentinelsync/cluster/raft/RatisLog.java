@@ -211,6 +211,9 @@ final class RatisLog implements ReplicatedLog {
                         () -> runLifecycleStep(() -> discardDivergedLog(member)).join(), group::reportFatalError);
                 return;
             }
+            if (member.getInboundHandler().isInactiveVoter()) {
+                runInBackground(() -> activateVoter().join(), member::reportFailure);
+            }
             maintenance.superviseLeadership(member);
             if (System.nanoTime() - nextPurgeNanos > 0) {
                 nextPurgeNanos = System.nanoTime() + PURGE_INTERVAL_NANOS;
@@ -230,7 +233,8 @@ final class RatisLog implements ReplicatedLog {
                         .handle((index, failure) -> failure == null)
                         .completeOnTimeout(false, 400, TimeUnit.MILLISECONDS)
                 : completedFuture(false);
-        return barrier.thenApplyAsync(lifecycle::createReport, task -> executor.execute(false, task));
+        return barrier.thenApplyAsync(lifecycle::createReport, task -> executor.execute(false, task))
+                .exceptionallyCompose(this::translateFailure);
     }
 
     CompletableFuture<RaftProtocol.AppendReply> handleAppend(RaftProtocol.AppendRequest request) {
@@ -325,6 +329,17 @@ final class RatisLog implements ReplicatedLog {
         }
     }
 
+    /** Ignores a failure, because the next tick retries. */
+    private CompletableFuture<Boolean> activateVoter() {
+        return dispatchMessage(executor, true, member -> {
+                    if (member.getInboundHandler().isInactiveVoter()) {
+                        member.getInboundHandler().activateVoter();
+                    }
+                    return completedFuture(true);
+                })
+                .exceptionally(failure -> false);
+    }
+
     private void discardDivergedLog(RatisMember member) throws IOException {
         if (member.equals(lifecycle.getMember())) {
             LOG.warn("Discarding the log of {}: it has committed entries that the rest of the group lacks", group);
@@ -368,13 +383,20 @@ final class RatisLog implements ReplicatedLog {
         target.execute(mayBlock, () -> {
             try {
                 reply.complete(handler.apply(getRunningMember()));
-            } catch (ServiceException e) {
-                reply.completeExceptionally(e);
             } catch (IOException | RuntimeException e) {
-                reply.completeExceptionally(new ServiceException(RaftError.LOG_FAILED, group + ": " + e, e));
+                reply.completeExceptionally(e);
             }
         });
-        return reply.thenCompose(Function.identity());
+        return reply.thenCompose(Function.identity()).exceptionallyCompose(this::translateFailure);
+    }
+
+    /** A Ratis server that closes during a request throws unchecked exceptions, which are no internal errors. */
+    private <R> CompletableFuture<R> translateFailure(Throwable failure) {
+        Throwable cause = ServiceException.unwrapFailure(failure);
+        return failedFuture(
+                cause instanceof ServiceException
+                        ? cause
+                        : new ServiceException(RaftError.LOG_FAILED, group + ": " + cause, cause));
     }
 
     /** Runs {@code step} in order with the incoming messages. Its failure is fatal and not passed to the caller. */

@@ -1,11 +1,13 @@
 package io.sentinelsync.cluster.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a group's Ratis server: from the end of recovery until the log closes or a snapshot replaces it. */
 final class RatisMember {
+    private static final Duration CLOSE_REASON_TIMEOUT = Duration.ofSeconds(5);
+
     private final GroupContext group;
     private final StateMachineAdapter adapter;
     private final RatisTransport transport;
@@ -29,11 +33,11 @@ final class RatisMember {
     private final InboundHandler inbound;
     private final ElectionTimer electionTimer;
     private final List<PipelinedAppender> appenders = new CopyOnWriteArrayList<>();
+    private final CountDownLatch outsideConfiguration = new CountDownLatch(1);
     private volatile long campaignAllowedNanos = System.nanoTime();
     private volatile long replicatedIndex;
     private volatile boolean stopping;
     private volatile boolean electedBelowFloor;
-    private volatile boolean outsideConfiguration;
 
     /** {@code initialVoters} is the configuration of an empty log; without any, the member waits for a leader. */
     RatisMember(
@@ -139,15 +143,16 @@ final class RatisMember {
         this.replicatedIndex = replicatedIndex;
     }
 
-    /** Returns whether an election found this member missing from its configuration, on which Ratis closes the server. */
-    boolean hasBeenOutsideConfiguration() { // Ratis closes the server and reports the reason under this lock.
-        synchronized (division) {
-            return outsideConfiguration;
-        }
+    /**
+     * Returns whether Ratis closed the server because its configuration lacked this member. Can block, because Ratis
+     * reports that reason only after it has closed.
+     */
+    boolean hasBeenOutsideConfiguration() {
+        return Uninterruptibles.awaitUninterruptibly(outsideConfiguration, CLOSE_REASON_TIMEOUT);
     }
 
     void markOutsideConfiguration() {
-        outsideConfiguration = true;
+        outsideConfiguration.countDown();
     }
 
     boolean isCaughtUp() {

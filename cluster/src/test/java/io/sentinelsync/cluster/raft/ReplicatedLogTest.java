@@ -122,6 +122,21 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void replacesMemberByAddingAndThenRemovingWhileItKeepsRunning() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.startNodes(3);
+            long initialIndex = group.commitEntries(1, 16);
+            group.callLeader(log -> log.transferLeadership(new NodeId("n0"))
+                    .thenCompose(transferred -> log.setMembers(group.getMembers(0, 1, 3))));
+
+            // Each of the two steps logs a joint and a final configuration.
+            assertThat(group.commitEntries(1, 16)).isGreaterThan(initialIndex + 4);
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 1, 2, 3)));
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
     void reportsStateMachineFailureAsFatal() throws IOException {
         try (var group = new TestGroup(directory, 1)) {
             TestGroup.Node node = group.getNode(group.awaitLeader());

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -153,11 +154,37 @@ class RestartTest {
             group.startNodes(1);
             group.callLeader(log -> log.setMembers(group.getMembers(0, 1)));
             group.stopNodes(0, 1);
-            // Removes the final configuration from the new member: its log entry, and its applied copy.
-            Path segment = group.listSegments(1).lastEntry().getValue();
-            overwriteBytes(segment, Files.size(segment) - 8);
-            Files.deleteIfExists(segment.resolveSibling("raft-meta.conf"));
+            removeFinalConfiguration(group, 1);
             group.startNodes(0, 1);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void newMemberWithJointConfigurationCampaignsWhenItHasTheOnlyLog() throws IOException {
+        try (var group = new TestGroup(directory, 2)) {
+            group.awaitConvergence();
+            group.startNodes(2);
+            interruptMembershipChange(group, 0, 1, 2);
+            group.wipeDisk(0);
+            group.wipeDisk(1);
+
+            group.startNodes(0, 1, 2);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void removedMemberRejoinsAfterElectionInJointConfiguration() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.stopNodes(2);
+            interruptMembershipChange(group, 0, 1);
+            group.startNodes(0, 1);
+            group.awaitConvergence();
+
+            group.startNodes(2);
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 1, 2)));
             group.awaitConvergence();
         }
     }
@@ -232,6 +259,26 @@ class RestartTest {
         state.flush();
         group.restoreDisk(1);
         return lastIndex;
+    }
+
+    /** Changes the members to {@code indexes} and stops them with the joint configuration as their last entry. */
+    private static void interruptMembershipChange(TestGroup group, int... indexes) throws IOException {
+        long finalIndex = group.callLeader(
+                log -> log.setMembers(group.getMembers(indexes)).thenApply(changed -> log.getAppliedIndex()));
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> IntStream.of(indexes)
+                        .allMatch(index -> group.getNode(index).log().getAppliedIndex() >= finalIndex));
+        group.stopNodes(indexes);
+        for (int index : indexes) {
+            removeFinalConfiguration(group, index);
+        }
+    }
+
+    /** Removes the last log entry of a stopped member, and the applied copy of that configuration. */
+    private static void removeFinalConfiguration(TestGroup group, int index) throws IOException {
+        Path segment = group.listSegments(index).lastEntry().getValue();
+        overwriteBytes(segment, Files.size(segment) - 8);
+        Files.deleteIfExists(segment.resolveSibling("raft-meta.conf"));
     }
 
     private static void overwriteBytes(Path file, long offset) throws IOException {
