@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
+import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.placement.NodeHealth;
 import io.sentinelsync.cluster.rpc.Lane;
 import io.sentinelsync.cluster.rpc.Rpc;
@@ -23,8 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Calls every other node in turn. Above twenty nodes the interval grows with their number, so each node sends at most
- * 200 heartbeats a second.
+ * Calls the other nodes in turn, a bounded number per tick, so the interval grows with the cluster. No failover waits for
+ * a node that holds no data, so those send and receive few heartbeats.
  */
 final class HeartbeatLiveness implements Liveness, AutoCloseable {
     private record Heartbeat(long clusterId, String senderAddress, boolean fromCoordinator) {}
@@ -41,13 +42,14 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMillis(450);
     private static final long TICK_MILLIS = 100;
     private static final int MAX_HEARTBEATS_PER_TICK = 20;
+    private static final int MAX_HEARTBEATS_FROM_GATEWAY_PER_TICK = 3;
 
     private final ClusterSettings settings;
     private final Rpc rpc;
     private final ReplicatedMetadata metadata;
     private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
     private final ScheduledFuture<?> timer;
-    private int nextPosition;
+    private long tickCount;
 
     HeartbeatLiveness(
             ClusterSettings settings, Rpc rpc, ReplicatedMetadata metadata, Consumer<Throwable> onFatalError) {
@@ -100,12 +102,22 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     }
 
     private void sendHeartbeats() {
+        tickCount++;
         List<NodeRecord> nodes = metadata.getSnapshot().list(NodeRecord.TABLE);
         peers.keySet().retainAll(Set.copyOf(Lists.transform(nodes, NodeRecord::id)));
         var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString(), metadata.isLeader());
-        for (int remaining = Math.min(nodes.size(), MAX_HEARTBEATS_PER_TICK); remaining > 0; remaining--) {
-            nextPosition = (nextPosition + 1) % nodes.size();
-            NodeRecord node = nodes.get(nextPosition);
+        callNodes(
+                nodes.stream().filter(NodeRecord::holdsData).toList(),
+                settings.roles().equals(Set.of(Role.GATEWAY))
+                        ? MAX_HEARTBEATS_FROM_GATEWAY_PER_TICK
+                        : MAX_HEARTBEATS_PER_TICK,
+                heartbeat);
+        callNodes(nodes.stream().filter(node -> !node.holdsData()).toList(), 1, heartbeat);
+    }
+
+    private void callNodes(List<NodeRecord> nodes, int maxCount, Heartbeat heartbeat) {
+        for (int offset = 0; offset < Math.min(nodes.size(), maxCount); offset++) {
+            NodeRecord node = nodes.get(Math.floorMod(tickCount * maxCount + offset, nodes.size()));
             if (!node.id().equals(settings.nodeId())) {
                 Peer peer = peers.computeIfAbsent(node.id(), id -> new Peer(!node.failed()));
                 long sentNanos = System.nanoTime();

@@ -271,7 +271,9 @@ public final class GatewayService implements AutoCloseable {
     }
 
     private boolean isIsolationSuspected() {
-        List<NodeRecord> nodes = cluster.getMetadata().getSnapshot().list(NodeRecord.TABLE);
+        List<NodeRecord> nodes = cluster.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(NodeRecord::holdsData)
+                .toList();
         long unreachableCount = nodes.stream()
                 .filter(node -> !cluster.getLiveness().isAlive(node.id()))
                 .count();

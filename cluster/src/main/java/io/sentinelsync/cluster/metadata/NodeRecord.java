@@ -26,6 +26,11 @@ public record NodeRecord(
         return new NodeRecord(id, address, zone, roles, NodeLifecycle.ACTIVE, false);
     }
 
+    /** Returns false for a node that is only a gateway. */
+    public boolean holdsData() {
+        return hasRole(Role.REPLICATOR) || hasRole(Role.STORAGE);
+    }
+
     public boolean hasRole(Role role) {
         return roles.contains(role);
     }

@@ -83,8 +83,8 @@ final class PlacementPlanner {
         if (nodes.values().stream().anyMatch(NodeRecord::awaitsRegistration)) {
             return;
         }
-        Predicate<NodeRecord> isStateful = node -> node.hasRole(Role.REPLICATOR) || node.hasRole(Role.STORAGE);
-        var planner = new MemberPlanner(nodes, health, isStateful, METADATA_GROUP_SIZE, List.of(placement));
+
+        var planner = new MemberPlanner(nodes, health, NodeRecord::holdsData, METADATA_GROUP_SIZE, List.of(placement));
         MemberPlanner.Plan plan = planner.repairGroup(placement);
         if (plan.leavingMembers().isEmpty()) {
             plan = planner.rebalanceGroup(plan).orElse(plan);

@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.sync;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.core.NodeId;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -29,6 +31,9 @@ import java.util.stream.Collectors;
 public final class RuleSetHub {
     /** The interval at which the owner must call {@link #tick}. */
     public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    /** Further connects start together at the next tick, and so share their head reads, subscriptions and storage reads. */
+    private static final int MAX_UNBATCHED_CONNECTS_PER_TICK = 2;
 
     /** The hub's load at its last tick. */
     public record Status(
@@ -43,6 +48,8 @@ public final class RuleSetHub {
     private final UserRateLimiter rateLimiter;
     private final ListMultimap<Long, Session> sessionsByUser = ArrayListMultimap.create(16, 1);
     private volatile Status status = new Status(Map.of(), 0, 0, false);
+    private CompletableFuture<Void> nextTick = new CompletableFuture<>();
+    private int connectCountSinceTick;
     private boolean isClosed;
 
     /**
@@ -93,7 +100,8 @@ public final class RuleSetHub {
     public Session openSession(long userKey, StreamRequest request, SessionOutput output) {
         var session = new Session(this, userKey, request, output);
         // Registering first means that a checkpoint request is either below the heads read next or seen in the feed.
-        CompletableFuture.runAsync(() -> registerSession(session), scheduler)
+        CompletableFuture.supplyAsync(() -> registerSession(session), scheduler)
+                .thenCompose(Function.identity())
                 .thenCompose(ignored -> requestCheckpointIfMoved(userKey, request))
                 .thenCompose(ignored -> environment.metadataReader().get())
                 .thenCompose(snapshot -> readHeadsAndAdmit(session, snapshot))
@@ -159,6 +167,7 @@ public final class RuleSetHub {
             if (isClosed) {
                 return;
             }
+            releaseConnects();
             router.onTick();
             requests.onTick(environment.nanoClock().getAsLong());
             scheduler.onTick();
@@ -211,6 +220,15 @@ public final class RuleSetHub {
         sessionsByUser.remove(session.getUserKey(), session);
     }
 
+    private void releaseConnects() {
+        CompletableFuture<Void> batch = nextTick;
+        nextTick = new CompletableFuture<>();
+        // The carried-over count keeps a sustained burst fully batched.
+        connectCountSinceTick = Ints.constrainToRange(
+                connectCountSinceTick - MAX_UNBATCHED_CONNECTS_PER_TICK, 0, MAX_UNBATCHED_CONNECTS_PER_TICK);
+        batch.complete(null);
+    }
+
     private void admitRequest(long userKey) {
         if (isClosed) {
             throw GatewayError.GATEWAY_UNAVAILABLE.createException(
@@ -219,7 +237,8 @@ public final class RuleSetHub {
         rateLimiter.countRequests(userKey, 1, environment.nanoClock().getAsLong());
     }
 
-    private void registerSession(Session session) {
+    /** Completes when {@code session} may start its reads. */
+    private CompletableFuture<Void> registerSession(Session session) {
         admitRequest(session.getUserKey());
         List<Session> userSessions = sessionsByUser.get(session.getUserKey());
         int maxConnections = environment.limits().maxConnectionsPerUser();
@@ -229,6 +248,7 @@ public final class RuleSetHub {
                             .formatted(maxConnections));
         }
         userSessions.add(session);
+        return ++connectCountSinceTick <= MAX_UNBATCHED_CONNECTS_PER_TICK ? CompletableFuture.allOf() : nextTick;
     }
 
     /**

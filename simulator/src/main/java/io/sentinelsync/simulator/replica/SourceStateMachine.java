@@ -101,7 +101,7 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
             var executor = new MutationExecutor(
                     transaction, new Database(transaction, changeLog, seededByName), config.database());
             List<Mutation> mutations = reader.readList(Mutation::readFrom);
-            transaction.prefetchDocuments(mutations);
+            transaction.getPrefetcher().prefetchDocuments(head.state(), seededByName, mutations);
             replies.writeList(mutations, (mutation, writer) -> writer.writeBytes(executor.executeMutation(mutation)));
             List<EventBatch> batches = changeLog.finishTransaction(transaction);
             transaction.setCounter(Counters.ENTRY_INDEX, index);

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -37,7 +36,7 @@ final class Transaction implements AutoCloseable {
     private final NavigableMap<Bytes, PendingWrite> pendingWrites = new TreeMap<>();
     private final int initialVersion;
     private SourceState state;
-    private Map<Bytes, Optional<Bytes>> prefetchedValues = Map.of();
+    private final DocumentPrefetcher prefetcher;
 
     /** Updates {@code counters} in place; a failed transaction stops the node. */
     Transaction(SourceStore store, SourceState state, Map<String, Long> counters, long timeMicros) {
@@ -48,6 +47,7 @@ final class Transaction implements AutoCloseable {
         // The first entry stores the initial state, and with it the format version.
         initialVersion = counters.isEmpty() ? -1 : state.version();
         batch = store.getRocks().createBatch();
+        prefetcher = new DocumentPrefetcher(store, getTimeMillis());
     }
 
     RocksBatch getBatch() {
@@ -83,8 +83,8 @@ final class Transaction implements AutoCloseable {
         setCounter(name, getCounter(name) + increment);
     }
 
-    void prefetchDocuments(List<Mutation> mutations) {
-        prefetchedValues = DocumentPrefetcher.prefetchValues(store, state, mutations);
+    DocumentPrefetcher getPrefetcher() {
+        return prefetcher;
     }
 
     /** Returns the stored value, which is empty for a tombstone, or null if there is none. */
@@ -95,8 +95,7 @@ final class Transaction implements AutoCloseable {
         if (pending != null) {
             return pending.isRemoval() ? null : pending.document();
         }
-        Optional<Bytes> prefetched = prefetchedValues.get(storedKey);
-        return prefetched == null ? store.readValue(storedKey) : prefetched.orElse(null);
+        return prefetcher.readValue(storedKey);
     }
 
     OverlayPage readPage(int collectionId, List<Range<DocumentKey>> ranges) {

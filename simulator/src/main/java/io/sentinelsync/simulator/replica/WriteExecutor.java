@@ -56,7 +56,7 @@ final class WriteExecutor {
                 if (mutation.kind() == Mutation.Kind.INSERT) {
                     insertDocument(statement);
                 } else if (mutation.kind() == Mutation.Kind.UPDATE) {
-                    updateDocuments(RawDocuments.decodeDocument(statement));
+                    updateDocuments(transaction.getPrefetcher().parseUpdate(statement));
                 } else {
                     deleteDocuments(RawDocuments.decodeDocument(statement));
                 }
@@ -125,14 +125,14 @@ final class WriteExecutor {
         matchedCount++;
     }
 
-    private void updateDocuments(BsonDocument statement) {
-        BsonDocument query = statement.getDocument("q");
-        var update = new Update(statement.get("u"), transaction.getTimeMillis());
-        List<Bytes> matches = collectMatches(findMatches(query, statement), Values.readFlag(statement, "multi"));
-        if (matches.isEmpty() && Values.readFlag(statement, "upsert")) {
-            upsertDocument(query, update);
+    private void updateDocuments(UpdateStatement statement) {
+        BsonDocument query = statement.fields.getDocument("q");
+        List<Bytes> matches =
+                collectMatches(findMatches(query, statement.fields), Values.readFlag(statement.fields, "multi"));
+        if (matches.isEmpty() && Values.readFlag(statement.fields, "upsert")) {
+            upsertDocument(query, statement.update);
         }
-        List<Bytes> results = collectMatches(Iterators.transform(matches.iterator(), update::applyTo), true);
+        List<Bytes> results = collectMatches(Iterators.transform(matches.iterator(), statement::applyTo), true);
         for (int index = 0; index < matches.size(); index++) {
             replaceDocument(matches.get(index), results.get(index));
         }
