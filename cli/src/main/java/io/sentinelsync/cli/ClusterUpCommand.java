@@ -3,9 +3,11 @@ package io.sentinelsync.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
 import io.sentinelsync.bench.cluster.ClusterDescriptor;
 import io.sentinelsync.bench.cluster.LocalCluster;
 import io.sentinelsync.bench.cluster.LocalClusterSettings;
+import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.simulator.SourceBehavior;
 import io.sentinelsync.source.CollectionFilter;
@@ -14,14 +16,19 @@ import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceSettings;
 import io.sentinelsync.source.mongo.MongoSource;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "up",
@@ -29,6 +36,9 @@ import picocli.CommandLine.Option;
                 "Starts a local cluster and returns when it serves. A directory that holds a stopped cluster keeps its nodes, ports, source and data.")
 final class ClusterUpCommand implements Callable<Integer> {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+    @Spec
+    private CommandSpec command;
 
     @Option(
             names = "--directory",
@@ -71,6 +81,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         boolean exists = Files.exists(directory.resolve(ClusterDescriptor.FILE_NAME));
+        if (exists) {
+            checkOptionsMatch(LocalCluster.open(directory).getDescriptor());
+        }
         String rulesText = rulesFile == null ? null : readCheckedRules(rulesFile);
         LocalCluster cluster =
                 (exists ? LocalCluster.open(directory) : LocalCluster.create(createSettings())).startAllNodes();
@@ -90,6 +103,24 @@ final class ClusterUpCommand implements Callable<Integer> {
         System.out.println(
                 "The source URI and the admin token are in " + directory.resolve(ClusterDescriptor.FILE_NAME));
         return 0;
+    }
+
+    /** Refuses an option that the existing cluster would ignore. The message omits values, since a URI can hold a password. */
+    private void checkOptionsMatch(ClusterDescriptor cluster) {
+        Map<String, Object> currentValues = ImmutableMap.of(
+                "--nodes", cluster.nodes().size(),
+                "--base-port", URI.create(cluster.nodes().get(0).syncUrl()).getPort(),
+                "--source-uri", cluster.sourceUri(),
+                "--database", cluster.database(),
+                "--source-nodes",
+                        cluster.sourceNodes().isEmpty()
+                                ? sourceNodeCount
+                                : cluster.sourceNodes().size());
+        currentValues.forEach((option, value) -> checkArgument(
+                value.equals(command.commandLine().getParseResult().matchedOptionValue(option, value)),
+                "The cluster in %s has another value of %s, which cannot change. Remedy: omit the option, or use an empty directory.",
+                directory,
+                option));
     }
 
     /** Checks the rules and an external source before any file or process is created. */
@@ -117,6 +148,11 @@ final class ClusterUpCommand implements Callable<Integer> {
                 basePort >= 1 && basePort + 3L * (nodeCount + sourceNodeCount) <= 65_536,
                 "--base-port=%s leaves too few ports.",
                 basePort);
+        IntStream.range(0, 3 * (nodeCount + (sourceUri == null ? sourceNodeCount : 0)))
+                .forEach(offset -> checkArgument(
+                        FreePorts.isFree(basePort + offset),
+                        "Cannot listen on port=%s. Remedy: choose another --base-port.",
+                        basePort + offset));
         SourceBehavior behavior = SourceBehavior.createDefault();
         var settings = new LocalClusterSettings(directory)
                 .setNodeCount(nodeCount)

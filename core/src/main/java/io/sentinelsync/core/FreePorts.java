@@ -32,15 +32,26 @@ public final class FreePorts {
                             + BLOCK_SIZE * ThreadLocalRandom.current().nextInt(BLOCK_COUNT)));
                     nextPort = RESERVATIONS.getLast().getLocalPort() + 1;
                 }
-                try (ServerSocket probe = bindPort(nextPort++)) {
-                    return probe.getLocalPort();
+                int port = nextPort++;
+                if (isFree(port)) {
+                    return port;
                 }
             } catch (IOException e) {
-                // The port is in use; the next attempt takes another.
+                // The block is reserved; the next attempt takes another.
             }
         }
         throw new IllegalStateException(
                 "No free port from %d to %d".formatted(FIRST_PORT, FIRST_PORT + BLOCK_SIZE * BLOCK_COUNT));
+    }
+
+    /** Returns whether this process can listen on the loopback {@code port} now. */
+    public static boolean isFree(int port) {
+        try {
+            bindPort(port).close();
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private static ServerSocket bindPort(int port) throws IOException {

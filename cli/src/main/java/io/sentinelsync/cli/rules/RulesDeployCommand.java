@@ -25,6 +25,9 @@ final class RulesDeployCommand implements Callable<Integer> {
     private static final long POLL_INTERVAL_MILLIS = 1000;
     private static final int MAX_STALLED_POLLS = 30;
 
+    /** Every new stream lacks a leader at first, which is printed only if it lasts longer than this. */
+    private static final int MAX_ELECTION_POLLS = 5;
+
     @Mixin
     private AdminOptions admin;
 
@@ -96,11 +99,13 @@ final class RulesDeployCommand implements Callable<Integer> {
             String state = stream.path("state").asText("waiting for the previous migration");
             String line = state + " "
                     + (state.equals("stalled") ? stream.path("reason").asText() : StatusCommand.formatProgress(stream));
-            if (!line.equals(lastLine)) {
-                System.out.println(line);
-            }
-            lastLine = line;
             stalledPolls = state.equals("stalled") ? stalledPolls + 1 : 0;
+            boolean isElecting = stream.path("reasonCode").asText().equals("STREAM_UNAVAILABLE")
+                    && stalledPolls <= MAX_ELECTION_POLLS;
+            if (!isElecting && !line.equals(lastLine)) {
+                System.out.println(line);
+                lastLine = line;
+            }
             if (state.equals("streaming")
                     && stream.path("percent").asDouble()
                             >= stream.at("/migration/targetPercent").asDouble()) {

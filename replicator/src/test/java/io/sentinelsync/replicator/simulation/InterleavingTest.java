@@ -114,9 +114,10 @@ class InterleavingTest extends ScenarioTestBase {
         assertThat(stream.getProgress().checkpointId()).isGreaterThan(leadingCheckpointId);
     }
 
-    @Test
-    void derivesNoOperationIdFromHugeCounter() {
-        source.overwriteCounter(counter -> 1L << 40);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void derivesNoOperationIdFromHugeCounter(boolean updatesComplement) {
+        source.overwriteCounter(counter -> 1L << 40, updatesComplement);
         source.putDocument(ORDERS, 1, FIRST_OWNER, false);
 
         assertResnapshotsOnce(ReplicatorError.SENTINEL_DAMAGED);
@@ -124,11 +125,12 @@ class InterleavingTest extends ScenarioTestBase {
         assertThat(CheckpointIds.toCounter(stream.getProgress().lastOpId())).isLessThan(1L << 40);
     }
 
-    @Test
-    void ignoresOldRepairFromPausedNode() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresOldRepairFromPausedNode(boolean updatesComplement) {
         List<Runnable> pausedRepairs = new ArrayList<>();
         simulation.writers.get(0).repairSender = pausedRepairs::add;
-        source.overwriteCounter(counter -> counter / 2);
+        source.overwriteCounter(counter -> counter / 2, updatesComplement);
         simulation.runUntil(() -> !pausedRepairs.isEmpty());
         Collections.reverse(simulation.writers);
         simulation.awaitConvergence();

@@ -187,10 +187,13 @@ final class ModelSource {
                 new SentinelDocument(last.epoch(), last.counter() + 1, last.nonce(), last.barriers(), last.requests()));
     }
 
-    void overwriteCounter(LongUnaryOperator change) {
+    /** With {@code updatesComplement} the sentinel stays well formed, so that only the counter's value shows the damage. */
+    void overwriteCounter(LongUnaryOperator change, boolean updatesComplement) {
         if (SentinelDocument.parse(getLastCommit().sentinel) instanceof SentinelDocument current) {
-            writeSentinel(RawBson.encodeDocument(
-                    current.toBsonDocument().append("counter", new BsonInt64(change.applyAsLong(current.counter())))));
+            long counter = change.applyAsLong(current.counter());
+            writeSentinel(RawBson.encodeDocument(current.toBsonDocument()
+                    .append("counter", new BsonInt64(counter))
+                    .append("complement", new BsonInt64(updatesComplement ? -counter : -current.counter()))));
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Json;
@@ -34,11 +35,11 @@ final class ConfigSection {
     private final String fileName;
     private final String prefix;
     private final Map<?, ?> values;
-    private final StringSubstitutor environment;
+    private final Map<String, String> environment;
     private final Set<String> knownKeys = new LinkedHashSet<>();
     private final List<ConfigSection> children = new ArrayList<>();
 
-    private ConfigSection(String fileName, String prefix, @Nullable Object mapping, StringSubstitutor environment) {
+    private ConfigSection(String fileName, String prefix, @Nullable Object mapping, Map<String, String> environment) {
         this.fileName = fileName;
         this.prefix = prefix;
         this.environment = environment;
@@ -49,13 +50,7 @@ final class ConfigSection {
     }
 
     static ConfigSection createRoot(String fileName, @Nullable Object document, Map<String, String> environment) {
-        return new ConfigSection(
-                fileName,
-                "",
-                document,
-                new StringSubstitutor(environment)
-                        .setEnableUndefinedVariableException(true)
-                        .setDisableSubstitutionInValues(true));
+        return new ConfigSection(fileName, "", document, environment);
     }
 
     boolean isEmpty() {
@@ -168,9 +163,25 @@ final class ConfigSection {
             throw createError(key, "Expected a single value.");
         }
         try {
-            return ConfigValues.parseValue(environment.replace(value.toString()), type);
+            return ConfigValues.parseValue(substituteVariables(value.toString()), type);
         } catch (IllegalArgumentException | ArithmeticException e) {
             throw createError(key, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private String substituteVariables(String text) {
+        List<String> names = new ArrayList<>();
+        try {
+            return new StringSubstitutor(name -> {
+                        names.add(name);
+                        return environment.get(name);
+                    })
+                    .setEnableUndefinedVariableException(true)
+                    .setDisableSubstitutionInValues(true)
+                    .replace(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "The environment variable %s is not set.".formatted(Iterables.getLast(names)), e);
         }
     }
 

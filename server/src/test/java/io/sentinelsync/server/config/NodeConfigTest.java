@@ -69,7 +69,7 @@ class NodeConfigTest {
             data_directory: | data_dir:              | node.data_dir: Unknown key. Did you mean "data_directory"?
             jwks_urls:      | jwks_url:              | gateway.jwks_url: Unknown key. Did you mean "jwks_urls"?
             database: app   | retention: 1h          | source.database: This key is required.
-            ${TOKEN}        | ${MISSING}             | admin.token: Cannot resolve variable
+            ${TOKEN}        | ${MISSING}             | admin.token: The environment variable MISSING is not set.
             ${TOKEN}        | hunter2                | admin.token: Expected at least 16 characters.
             ${TOKEN}        | hunter2: x             | config.yaml:11:
             127.0.0.1:7002  | 192.0.2.1:7002         | cluster.tls: Mutual TLS is required
