@@ -4,6 +4,7 @@ import static io.sentinelsync.cli.CommandResult.createCommand;
 import static io.sentinelsync.cli.CommandResult.runCommand;
 import static io.sentinelsync.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,7 @@ import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.cluster.rpc.RpcSettings;
 import io.sentinelsync.cluster.rpc.TlsFiles;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FreePorts;
 import java.io.IOException;
@@ -22,6 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +82,24 @@ class TlsClusterIT {
         assertThat(Files.readString(directory.resolve("first.log")))
                 .contains("{\"code\":\"NODE_STARTED\"}")
                 .doesNotContain(ADMIN_TOKEN, "source-password");
+    }
+
+    @Test
+    void refusesPeerWhoseCertificateNamesAnotherHost() throws IOException {
+        runCommand("certificates --name first --hosts localhost --output-directory " + directory.resolve("tls"));
+        var local = new Address("127.0.0.1", 0);
+        var settings = new RpcSettings(local, local, createTlsFiles("tls"), 1);
+        var echo = new RpcMethod<>("test.echo", Lane.CONTROL, Codec.BYTES, Codec.BYTES);
+        try (Rpc server = Rpc.start(settings);
+                Rpc client = Rpc.start(settings)) {
+            server.register(echo, CompletableFuture::completedFuture);
+            Function<String, Bytes> caller = host -> client.call(
+                            new Address(host, server.getAddress().port()), echo, Bytes.EMPTY, Duration.ofSeconds(30))
+                    .join();
+
+            assertThat(caller.apply("localhost")).isEqualTo(Bytes.EMPTY);
+            assertThatThrownBy(() -> caller.apply("127.0.0.1")).hasStackTraceContaining("subject alternative name");
+        }
     }
 
     private int startNode(String name, int clusterPort) throws IOException {

@@ -12,6 +12,6 @@ public interface BucketResolver {
     BucketResolution resolveBuckets(RequestContext request, LookupSource lookups);
 
     static BucketResolver compileRules(StreamRecord stream, String database) {
-        return SyncRules.compile(stream.rulesText(), stream.ruleSet(), database)::resolveBuckets;
+        return SyncRules.compile(stream.checkBucketFormat().rulesText(), stream.ruleSet(), database)::resolveBuckets;
     }
 }

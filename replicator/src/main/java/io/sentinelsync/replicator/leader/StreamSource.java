@@ -42,7 +42,9 @@ public final class StreamSource {
         streamId = stream.id();
         source = context.source();
         rules = SyncRules.compile(
-                stream.rulesText(), stream.ruleSet(), context.settings().database());
+                stream.checkBucketFormat().rulesText(),
+                stream.ruleSet(),
+                context.settings().database());
         filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())
                 .withDocumentFilters(rules::getScanFilter);
         Metadata metadata = context.cluster().getMetadata();

@@ -113,7 +113,7 @@ public final class VerificationService implements AutoCloseable {
     }
 
     private void compareWithSource(StreamRecord stream, Findings findings) throws InterruptedException {
-        SyncRules rules = SyncRules.compile(stream.rulesText(), stream.ruleSet(), database);
+        SyncRules rules = SyncRules.compile(stream.checkBucketFormat().rulesText(), stream.ruleSet(), database);
         try (var ledger = new RowLedger(resources, scratchDirectory);
                 var comparison = new SourceComparison(source, feeds, stream.id(), rules, ledger)) {
             comparison.scanSource(findings::addSourceDocuments);
