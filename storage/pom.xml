@@ -18,5 +18,12 @@
       <artifactId>sentinel-sync-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.sentinelsync</groupId>
+      <artifactId>sentinel-sync-cluster</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -33,6 +33,8 @@ public record StreamStatus(
         long rejectedDocumentCount,
         List<RejectedDocument> rejectedDocuments,
         Counters counters) {
+    /** Above this {@code lagMillis}, status reports a problem and a migration moves no users to the stream. */
+    public static final long MAX_HEALTHY_LAG_MILLIS = 2000;
 
     /**
      * The progress of an incomplete snapshot.

@@ -1,6 +1,7 @@
 package io.sentinelsync.sentinel;
 
 import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 
 /**
  * The metadata record of the current epoch. Its counters lie in {@code floor..ceiling}, inclusive, and those of every
@@ -17,6 +18,11 @@ public record SentinelEpoch(long epoch, long floor, long ceiling, boolean instal
 
     /** The counters reserved ahead of the current one: ten days of bumps at 300 per second. */
     static final long RESERVED_COUNTERS = 1L << 28;
+
+    /** Returns the current epoch, or {@link #NONE}. */
+    public static SentinelEpoch readFrom(MetadataSnapshot metadata) {
+        return metadata.get(KEY).orElse(NONE);
+    }
 
     /** Returns an epoch above this one and {@code usedEpoch}, with counters above this range and {@code usedCounter}. */
     public SentinelEpoch createSuccessor(long usedEpoch, long usedCounter) {

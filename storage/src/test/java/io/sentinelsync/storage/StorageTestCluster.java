@@ -1,19 +1,14 @@
 package io.sentinelsync.storage;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.ClusterContext;
-import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.Liveness;
-import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.FakeClusterContext;
+import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.cluster.rpc.Rpc;
-import io.sentinelsync.cluster.rpc.RpcSettings;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import java.nio.file.Path;
@@ -39,13 +34,13 @@ final class StorageTestCluster implements AutoCloseable {
     final FakeFeeds feeds = new FakeFeeds(model, purgedIndex);
 
     /** Has no storage role, and runs the controller and the clients. */
-    final Context coordinator = new Context(new NodeId("coordinator"));
+    final ClusterContext coordinator = createContext("coordinator", true);
 
     final StorageClient client = new StorageClient(coordinator);
     final StorageAdmin admin;
     long copyBytesPerSecond = 50_000_000;
 
-    private record Node(Context context, StorageService service, FakeFeeds feeds) {}
+    private record Node(ClusterContext context, StorageService service, FakeFeeds feeds) {}
 
     private final Path directory;
     private final RocksResources resources = new RocksResources(128 << 20);
@@ -67,19 +62,20 @@ final class StorageTestCluster implements AutoCloseable {
     }
 
     private void startNode(String name) {
-        var context = new Context(new NodeId(name));
+        ClusterContext context = createContext(name, false);
         var nodeFeeds = new FakeFeeds(model, purgedIndex);
         nodes.put(
-                context.nodeId,
+                context.getNodeId(),
                 new Node(
                         context, StorageService.start(context, nodeFeeds, resources, createSettings(name)), nodeFeeds));
-        NodeRecord record = NodeRecord.createActive(context.nodeId, context.rpc.getAddress(), "", Set.of(Role.STORAGE));
+        NodeRecord record =
+                NodeRecord.createActive(context.getNodeId(), context.getRpc().getAddress(), "", Set.of(Role.STORAGE));
         metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(name), record));
     }
 
     void stopNode(String name) {
         Node node = nodes.remove(new NodeId(name));
-        node.context().rpc.close();
+        node.context().getRpc().close();
         node.service().close();
     }
 
@@ -94,7 +90,7 @@ final class StorageTestCluster implements AutoCloseable {
     }
 
     Rpc getRpc(String name) {
-        return nodes.get(new NodeId(name)).context().rpc;
+        return nodes.get(new NodeId(name)).context().getRpc();
     }
 
     Optional<ReplicaStatistics> findReplica(String name) {
@@ -119,7 +115,7 @@ final class StorageTestCluster implements AutoCloseable {
     public void close() {
         controller.close();
         nodes.keySet().forEach(nodeId -> stopNode(nodeId.value()));
-        coordinator.rpc.close();
+        coordinator.getRpc().close();
         resources.close();
     }
 
@@ -134,58 +130,12 @@ final class StorageTestCluster implements AutoCloseable {
                 Duration.ofSeconds(2));
     }
 
-    final class Context implements ClusterContext {
-        private final NodeId nodeId;
-        private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
-        private final MeterRegistry meters = new SimpleMeterRegistry();
+    private ClusterContext createContext(String name, boolean isCoordinator) {
+        return new FakeClusterContext(
+                new NodeId(name), metadata, this::isRunning, isCoordinator, eventCodes::add, fatalErrors::add);
+    }
 
-        Context(NodeId nodeId) {
-            this.nodeId = nodeId;
-        }
-
-        @Override
-        public NodeId getNodeId() {
-            return nodeId;
-        }
-
-        @Override
-        public Rpc getRpc() {
-            return rpc;
-        }
-
-        @Override
-        public Metadata getMetadata() {
-            return metadata;
-        }
-
-        @Override
-        public RaftHost getRaftHost() {
-            throw new UnsupportedOperationException("Storage does not use Raft");
-        }
-
-        @Override
-        public Liveness getLiveness() {
-            return nodes::containsKey;
-        }
-
-        @Override
-        public EventLog getEventLog() {
-            return (code, streamId, message) -> eventCodes.add(code.name());
-        }
-
-        @Override
-        public MeterRegistry getMeterRegistry() {
-            return meters;
-        }
-
-        @Override
-        public boolean isCoordinator() {
-            return equals(coordinator);
-        }
-
-        @Override
-        public void reportFatalError(Throwable failure) {
-            fatalErrors.add(failure);
-        }
+    private boolean isRunning(NodeId nodeId) {
+        return nodes.containsKey(nodeId);
     }
 }

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.sentinelsync.cluster.ClusterError;
+import io.sentinelsync.cluster.rpc.RetryPolicy;
 import io.sentinelsync.cluster.rpc.Rpc;
-import io.sentinelsync.cluster.rpc.RpcError;
 import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the metadata leader and calls it, retrying across elections. Thread-safe. */
 final class MetadataClient {
     private static final Duration FIRST_CALL_TIMEOUT = Duration.ofMillis(700);
-    private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final Executor RETRY_DELAY =
-            CompletableFuture.delayedExecutor(40, TimeUnit.MILLISECONDS, Runnable::run);
+    private static final RetryPolicy RETRY_POLICY =
+            new RetryPolicy(FIRST_CALL_TIMEOUT, Duration.ofMillis(40), Duration.ofSeconds(10));
 
     /** A search starts again after this time, so that a silent node does not hide a newly elected leader. */
     private static final long SEARCH_MILLIS = 100;
@@ -52,19 +50,16 @@ final class MetadataClient {
     }
 
     CompletableFuture<MetadataImage.Delta> readDelta() {
-        return callLeader(MetadataProtocol.READ, getCopyId(), System.nanoTime(), FIRST_CALL_TIMEOUT);
+        return callLeader(MetadataProtocol.READ, getCopyId());
     }
 
     CompletableFuture<Boolean> awaitChange() {
-        return callLeader(MetadataProtocol.WATCH, getCopyId(), System.nanoTime(), FIRST_CALL_TIMEOUT);
+        return callLeader(MetadataProtocol.WATCH, getCopyId());
     }
 
     CompletableFuture<Boolean> submitCommand(MetadataCommand command) {
         return callLeader(
-                MetadataProtocol.SUBMIT,
-                new MetadataProtocol.Submission(getCopyId(), command.encodeCommand()),
-                System.nanoTime(),
-                FIRST_CALL_TIMEOUT);
+                MetadataProtocol.SUBMIT, new MetadataProtocol.Submission(getCopyId(), command.encodeCommand()));
     }
 
     boolean isClosed() {
@@ -75,8 +70,13 @@ final class MetadataClient {
         closed = true;
     }
 
-    private <Q, R> CompletableFuture<R> callLeader(
-            RpcMethod<Q, R> method, Q request, long startNanos, Duration timeout) {
+    private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
+        return RETRY_POLICY
+                .retryCall(timeout -> callLeaderOnce(method, request, timeout), this::isClosed)
+                .exceptionallyCompose(failure -> failedFuture(createUnavailableError(failure)));
+    }
+
+    private <Q, R> CompletableFuture<R> callLeaderOnce(RpcMethod<Q, R> method, Q request, Duration timeout) {
         Address known = leader;
         return (known == null ? searches.readValue() : completedFuture(known))
                 .thenCompose(address -> rpc.call(address, method, request, timeout)
@@ -84,17 +84,7 @@ final class MetadataClient {
                             if (failure != null && address.equals(leader)) {
                                 leader = null;
                             }
-                        }))
-                .exceptionallyComposeAsync(
-                        failure -> {
-                            if (closed || System.nanoTime() - startNanos > RETRY_WINDOW_NANOS) {
-                                return failedFuture(createUnavailableError(failure));
-                            }
-                            boolean timedOut = ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT);
-                            return callLeader(
-                                    method, request, startNanos, timedOut ? timeout.multipliedBy(2) : timeout);
-                        },
-                        RETRY_DELAY);
+                        }));
     }
 
     private CompletableFuture<Address> searchLeader() {

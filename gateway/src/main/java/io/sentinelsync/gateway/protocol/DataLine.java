@@ -37,10 +37,6 @@ public final class DataLine implements SyncLine {
         return bucket;
     }
 
-    public List<Operation> getOperations() {
-        return operations;
-    }
-
     /** Returns whether the line has exactly the bucket's operations above {@code afterOpId} through {@code lastOpId}. */
     public boolean coversExactly(long afterOpId, long lastOpId) {
         return after <= afterOpId

@@ -1,7 +1,6 @@
 package io.sentinelsync.replicator.leader;
 
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
@@ -50,8 +49,8 @@ public final class StreamSource {
         Metadata metadata = context.cluster().getMetadata();
         evaluator = new DocumentEvaluator(
                 rules::evaluateDocument,
-                () -> getEpoch(metadata.getSnapshot()),
-                () -> getEpoch(metadata.readLatest().join()));
+                () -> SentinelEpoch.readFrom(metadata.getSnapshot()),
+                () -> SentinelEpoch.readFrom(metadata.readLatest().join()));
     }
 
     ChangeCursor openCursor(@Nullable ResumeToken token) {
@@ -78,10 +77,6 @@ public final class StreamSource {
             }
         }
         return new CollectionSurvey(SentinelDocument.parse(listing.sentinel()), listing.collections(), ranges);
-    }
-
-    private static SentinelEpoch getEpoch(MetadataSnapshot metadata) {
-        return metadata.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
     }
 
     private List<PendingRange> splitCollection(String collection) {

@@ -16,6 +16,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.WriterRouter;
 import io.sentinelsync.sentinel.protocol.WriterRouter.Submission;
@@ -61,7 +62,7 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
         router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
         Gauge.builder(
                         "sentinelsync.sentinel.epoch",
-                        () -> SentinelUpdater.getEpoch(metadata.getSnapshot()).epoch())
+                        () -> SentinelEpoch.readFrom(metadata.getSnapshot()).epoch())
                 .register(context.getMeterRegistry());
         Rpc rpc = context.getRpc();
         rpc.register(SentinelMethods.SUBMIT, writer::submitStamps);

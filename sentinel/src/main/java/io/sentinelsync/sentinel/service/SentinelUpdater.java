@@ -2,7 +2,6 @@ package io.sentinelsync.sentinel.service;
 
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -47,7 +46,7 @@ final class SentinelUpdater {
 
     /** Returns true if the source acknowledged a bump with {@code stamps}, or false after one step of a repair. */
     boolean writeBump(List<Stamp> stamps) throws InterruptedException, ExecutionException {
-        SentinelEpoch epoch = getEpoch(metadata.getSnapshot());
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
         if (!epoch.installed()) {
             runRepairStep();
             return false;
@@ -76,7 +75,7 @@ final class SentinelUpdater {
     }
 
     void reportDamage(long epoch, String reason) {
-        if (epoch < getEpoch(metadata.getSnapshot()).epoch() || !epochsBeingReplaced.add(epoch)) {
+        if (epoch < SentinelEpoch.readFrom(metadata.getSnapshot()).epoch() || !epochsBeingReplaced.add(epoch)) {
             return;
         }
         replaceEpoch(latest -> latest.applyDamage(epoch), reason).whenComplete((result, failure) -> {
@@ -92,7 +91,7 @@ final class SentinelUpdater {
 
     private void runRepairStep() throws InterruptedException, ExecutionException {
         Bytes observed = store.readSentinel();
-        SentinelEpoch latest = getEpoch(metadata.readLatest().get());
+        SentinelEpoch latest = SentinelEpoch.readFrom(metadata.readLatest().get());
         Step step = RepairPlanner.planStep(SentinelDocument.parse(observed), latest, generateNonce());
         if (step instanceof UpdateEpoch update) {
             boolean changed = updateEpoch(current -> current.equals(update.expected()) ? update.next() : current)
@@ -133,7 +132,7 @@ final class SentinelUpdater {
     private CompletableFuture<Boolean> updateEpoch(UnaryOperator<SentinelEpoch> transition) {
         var changed = new AtomicBoolean();
         return metadata.update((snapshot, changes) -> {
-                    SentinelEpoch current = getEpoch(snapshot);
+                    SentinelEpoch current = SentinelEpoch.readFrom(snapshot);
                     SentinelEpoch next = transition.apply(current);
                     changed.set(!next.equals(current));
                     if (changed.get()) {
@@ -141,10 +140,6 @@ final class SentinelUpdater {
                     }
                 })
                 .thenApply(snapshot -> changed.get());
-    }
-
-    static SentinelEpoch getEpoch(MetadataSnapshot snapshot) {
-        return snapshot.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
     }
 
     private static long generateNonce() {

@@ -1,19 +1,14 @@
 package io.sentinelsync.sentinel.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.sentinelsync.cluster.ClusterContext;
-import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.Liveness;
-import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.FakeClusterContext;
+import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
-import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rpc.Rpc;
-import io.sentinelsync.cluster.rpc.RpcSettings;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.SourceError;
@@ -119,67 +114,30 @@ class SentinelServiceTest {
         throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "Injected failure.");
     }
 
-    private final class Node implements ClusterContext {
+    private final class Node {
         private final NodeId id;
-        private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
+        private final Rpc rpc;
         private final FakeSentinelStore store = new FakeSentinelStore(database);
         private final SentinelService service;
 
         Node(String name) {
             id = new NodeId(name);
+            var context = new FakeClusterContext(
+                    id,
+                    metadata,
+                    nodeId -> fail("The sentinel service must use its own heartbeats"),
+                    false,
+                    code -> {},
+                    failure -> fail("A fatal error was reported", failure));
+            rpc = context.getRpc();
             NodeRecord record = NodeRecord.createActive(id, rpc.getAddress(), "zone", Set.of(Role.values()));
             metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
-            service = SentinelService.start(this, store, SentinelSettings.createDefault());
+            service = SentinelService.start(context, store, SentinelSettings.createDefault());
         }
 
         void stopNode() {
             service.close();
             rpc.close();
-        }
-
-        @Override
-        public NodeId getNodeId() {
-            return id;
-        }
-
-        @Override
-        public Rpc getRpc() {
-            return rpc;
-        }
-
-        @Override
-        public Metadata getMetadata() {
-            return metadata;
-        }
-
-        @Override
-        public RaftHost getRaftHost() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Liveness getLiveness() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public EventLog getEventLog() {
-            return (code, streamId, message) -> {};
-        }
-
-        @Override
-        public MeterRegistry getMeterRegistry() {
-            return new SimpleMeterRegistry();
-        }
-
-        @Override
-        public boolean isCoordinator() {
-            return false;
-        }
-
-        @Override
-        public void reportFatalError(Throwable failure) {
-            throw new AssertionError(failure);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.sentinelsync.sentinel.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ErrorCode;
@@ -142,7 +143,7 @@ class SentinelUpdaterTest {
     }
 
     private SentinelEpoch getEpoch() {
-        return SentinelUpdater.getEpoch(metadata.readLatest().join());
+        return SentinelEpoch.readFrom(metadata.readLatest().join());
     }
 
     private static Bytes createSentinel(long epoch, long counter) {

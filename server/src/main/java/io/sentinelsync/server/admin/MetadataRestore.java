@@ -18,7 +18,7 @@ final class MetadataRestore {
     /** Returns the names of the restored rule sets. Their checkpoints exceed the old cluster's even if the sentinel is lost too. */
     static List<String> restoreExport(Bytes export, Metadata metadata, SentinelStore sentinelStore) {
         MetadataSnapshot backup = MetadataBackup.parseExport(export);
-        SentinelEpoch oldEpoch = backup.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
+        SentinelEpoch oldEpoch = SentinelEpoch.readFrom(backup);
         // The old cluster can have advanced the sentinel past the exported range.
         SentinelEpoch aboveOld = SentinelDocument.parse(sentinelStore.readSentinel())
                         instanceof SentinelDocument sentinel
@@ -29,7 +29,7 @@ final class MetadataRestore {
         metadata.update((current, changes) -> {
                     restoredNames.clear();
                     if (restoredNames.addAll(MetadataBackup.restoreRuleSets(backup, current, changes))) {
-                        SentinelEpoch epoch = current.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
+                        SentinelEpoch epoch = SentinelEpoch.readFrom(current);
                         // A new epoch makes running streams re-snapshot, so the cluster that made the export keeps its
                         // own.
                         if (epoch.floor() < oldEpoch.floor()) {

@@ -36,7 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class MigrationController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MigrationController.class);
     private static final long TICK_MILLIS = 250;
-    private static final long MAX_LAG_MILLIS = 2000;
 
     private final ClusterContext context;
     private final Feeds feeds;
@@ -134,7 +133,7 @@ public final class MigrationController implements AutoCloseable {
         StreamStatus status = new ReplicatorClient(context).getStatus(streamId).join();
         return status.state() == StreamState.STREAMING
                 && status.checkpointId() > 0
-                && status.lagMillis() <= MAX_LAG_MILLIS;
+                && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS;
     }
 
     private OptionalLong readFinalCheckpointId(StreamId streamId) {
@@ -144,7 +143,7 @@ public final class MigrationController implements AutoCloseable {
 
     /** A stream without a log cannot be sealed, but it published nothing above the sentinel's present value. */
     private OptionalLong readSentinelCheckpointId(MetadataSnapshot metadata) {
-        SentinelEpoch epoch = metadata.get(SentinelEpoch.KEY).orElse(SentinelEpoch.NONE);
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata);
         return SentinelDocument.parse(sentinelStore.readSentinel()) instanceof SentinelDocument sentinel
                         && sentinel.counter() >= epoch.floor()
                         && sentinel.counter() <= epoch.ceiling()

@@ -11,7 +11,6 @@ import java.util.List;
 
 /** Turns status values into the sentences that the command line and the dashboard show. */
 final class Diagnosis {
-    private static final long MAX_LAG_MILLIS = 2000;
 
     private Diagnosis() {}
 
@@ -70,7 +69,7 @@ final class Diagnosis {
         List<String> problems = new ArrayList<>();
         if (status.state() != StreamState.STREAMING && status.state() != StreamState.RETIRED) {
             problems.add("%s is %s. %s: %s".formatted(subject, status.state(), status.reasonCode(), status.reason()));
-        } else if (status.lagMillis() > MAX_LAG_MILLIS) {
+        } else if (status.lagMillis() > StreamStatus.MAX_HEALTHY_LAG_MILLIS) {
             problems.add("%s is %d ms behind the source.".formatted(subject, status.lagMillis()));
         }
         status.rejectedDocuments().stream()

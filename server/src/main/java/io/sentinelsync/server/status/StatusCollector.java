@@ -2,6 +2,7 @@ package io.sentinelsync.server.status;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.Broadcast;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
@@ -26,10 +27,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -102,15 +103,9 @@ public final class StatusCollector {
     }
 
     /** Returns the responses of the nodes that answered. */
-    private <Q, R> CompletableFuture<Map<NodeId, R>> callNodes(RpcMethod<Q, R> method, Q request) {
-        Map<NodeId, R> responses = new ConcurrentHashMap<>();
-        return CompletableFuture.allOf(context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
-                        .filter(node -> context.getLiveness().isAlive(node.id()))
-                        .map(node -> context.getRpc()
-                                .call(node.address(), method, request, CALL_TIMEOUT)
-                                .thenAccept(response -> responses.put(node.id(), response)))
-                        .toArray(CompletableFuture<?>[]::new))
-                .handle((unused, failure) -> responses);
+    private <Q, R> CompletableFuture<NavigableMap<NodeId, R>> callNodes(RpcMethod<Q, R> method, Q request) {
+        return Broadcast.callLiveNodes(
+                context, context.getMetadata().getSnapshot().list(NodeRecord.TABLE), method, request, CALL_TIMEOUT);
     }
 
     private StreamView describeStream(

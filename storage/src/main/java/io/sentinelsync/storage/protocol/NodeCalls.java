@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.protocol;
 
+import io.sentinelsync.cluster.Broadcast;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -8,14 +9,11 @@ import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.storage.NodeStatistics;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.placement.CopyInventory;
 import java.time.Duration;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls storage nodes by ID. */
 public final class NodeCalls {
@@ -33,16 +31,10 @@ public final class NodeCalls {
 
     /** Asks every live storage node for its statistics. Never fails: a node that does not answer is left out. */
     public static CompletableFuture<CopyInventory> collectInventory(ClusterContext context, MetadataSnapshot metadata) {
-        Map<NodeId, NodeStatistics> statistics = new ConcurrentHashMap<>();
-        CompletableFuture<?>[] calls = metadata.list(NodeRecord.TABLE).stream()
-                .filter(node ->
-                        node.hasRole(Role.STORAGE) && context.getLiveness().isAlive(node.id()))
-                .map(node -> context.getRpc()
-                        .call(node.address(), StorageMethods.GET_STATISTICS, true, STATISTICS_TIMEOUT)
-                        .thenAccept(answer -> statistics.put(answer.nodeId(), answer)))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(calls)
-                .handle((ignored, failure) ->
-                        new CopyInventory(metadata, new TreeMap<>(statistics), context.getLiveness()));
+        List<NodeRecord> storageNodes = metadata.list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.STORAGE))
+                .toList();
+        return Broadcast.callLiveNodes(context, storageNodes, StorageMethods.GET_STATISTICS, true, STATISTICS_TIMEOUT)
+                .thenApply(statistics -> new CopyInventory(metadata, statistics, context.getLiveness()));
     }
 }

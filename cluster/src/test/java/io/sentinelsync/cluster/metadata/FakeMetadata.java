@@ -1,8 +1,5 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.cluster.metadata;
 
-import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -11,12 +8,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Metadata in memory, shared by all nodes of a test. */
-final class FakeMetadata implements Metadata {
+public final class FakeMetadata implements Metadata {
     private final List<Consumer<MetadataSnapshot>> listeners = new CopyOnWriteArrayList<>();
     private volatile MetadataSnapshot latest = MetadataSnapshot.EMPTY;
 
     /** If set, the local copy that {@link #getSnapshot} returns. */
-    volatile MetadataSnapshot staleCopy;
+    public volatile MetadataSnapshot staleCopy;
 
     @Override
     public MetadataSnapshot getSnapshot() {
