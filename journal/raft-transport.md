@@ -9,7 +9,7 @@ Raft commit, and failover counts against the 2 s failure limit.
 
 - `PipelinedAppender` has no thread. The appending thread sends, the I/O thread handles replies, and a follower appends on the I/O
   thread unless the term changes. Heartbeats, small entries and large entries use separate connections.
-- Followers learn of a commit with the next entry or within 50 ms, since live feeds come from the leader.
+- Followers learn of a commit with the next entry or heartbeat, since live feeds come from the leader.
 - Ratis allocates a direct buffer of the maximum entry size per group, so 32 MiB entries are split into 500 KB records.
 - Snapshots are written only when a follower needs one and are sent by our own code.
 - Barriers commit an empty record, because Ratis's linearizable read can be stale on a deposed leader.

@@ -186,7 +186,10 @@ public final class ReplicatorService implements AutoCloseable {
         }
         if (!members.containsKey(stream.id())) {
             storedStreams.add(stream.id());
-            var index = new RocksIndex(rocksResources, getDirectory(stream.id()));
+            var index = new RocksIndex(
+                    rocksResources,
+                    getDirectory(stream.id()),
+                    context.resources().getBlockingPool());
             members.put(stream.id(), StreamMember.open(context, feedServer, index, stream, placement));
         }
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Polls a member for a storage node. One read is in progress at a time, and overlaps the listener's previous batch. */
 final class PartitionFeedClient implements PartitionFeed {
     /** Storage is off the confirmation path, so it trades this delay for fewer, larger writes. */
-    private static final long BATCH_INTERVAL_MILLIS = 40;
+    private static final long BATCH_INTERVAL_MILLIS = 120;
 
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);

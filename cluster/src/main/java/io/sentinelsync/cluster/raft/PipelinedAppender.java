@@ -152,7 +152,7 @@ final class PipelinedAppender extends LogAppenderBase {
             awaitingTick = false;
             sendRequests(false);
             long idleNanos = Math.min(getSilenceNanos(), System.nanoTime() - lastHeartbeatNanos);
-            if (idleNanos >= HEARTBEAT_INTERVAL_NANOS || hasUnsentCommit()) {
+            if (idleNanos >= HEARTBEAT_INTERVAL_NANOS) {
                 sendHeartbeat();
             }
         });

@@ -165,6 +165,10 @@ public final class RocksStore implements RocksReader, AutoCloseable {
         return readDiskBytes(getHandle(family));
     }
 
+    public long estimateKeyCount(RocksFamily family) {
+        return runQuery(() -> database.getLongProperty(getHandle(family), "rocksdb.estimate-num-keys"));
+    }
+
     /** Waits for open cursors, snapshots and batches. Does not flush: unflushed batches are lost, as in a crash. */
     @Override
     public void close() {

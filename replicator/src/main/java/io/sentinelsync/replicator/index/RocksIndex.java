@@ -16,11 +16,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One member's document index in RocksDB. Reads are thread-safe, and fail while the database is being replaced. */
+/** One member's document index in RocksDB. Reads are thread-safe, and can fail while the database is being replaced. */
 public final class RocksIndex implements IndexReader, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksIndex.class);
     private static final String CORRUPTION_MARKER = "CORRUPTED";
@@ -34,22 +35,34 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     private final RocksResources resources;
     private final Path directory;
     private final Path databaseDirectory;
+    private final Executor scanExecutor;
+
     private volatile RocksStore store;
+    private volatile KeyFilter keyFilter;
     private volatile boolean isCorrupted;
 
     /** Opens the index in {@code directory}. A corrupted one is emptied, and the log or a peer then rebuilds it. */
-    public RocksIndex(RocksResources resources, Path directory) throws IOException {
+    public RocksIndex(RocksResources resources, Path directory, Executor scanExecutor) throws IOException {
+        this.scanExecutor = scanExecutor;
         this.resources = resources;
         this.directory = directory;
         databaseDirectory = directory.resolve("index");
         store = openIntactStore();
+        keyFilter = new KeyFilter(store, FAMILY, scanExecutor);
     }
 
     @Override
     public @Nullable Bytes readValue(Bytes key) {
+        if (!keyFilter.mightContain(key)) {
+            return null;
+        }
         try {
             byte[] value = store.get(FAMILY, key.toArray());
-            return value == null ? null : Bytes.wrap(value);
+            if (value == null) {
+                keyFilter.recordMiss();
+                return null;
+            }
+            return Bytes.wrap(value);
         } catch (ServiceException e) {
             throw recordCorruption(e);
         }
@@ -79,7 +92,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
                     batch.put(FAMILY, change.key().toArray(), value.toArray());
                 }
             }
-            batch.commit();
+            keyFilter.commitBatch(batch, changes);
         } catch (ServiceException e) {
             throw recordCorruption(e);
         }
@@ -104,7 +117,9 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         if (sourceDirectory != null) {
             DurableFiles.movePath(sourceDirectory, databaseDirectory);
         }
-        store = openStore();
+        RocksStore opened = openStore();
+        keyFilter = new KeyFilter(opened, FAMILY, scanExecutor);
+        store = opened;
         isCorrupted = false;
     }
 

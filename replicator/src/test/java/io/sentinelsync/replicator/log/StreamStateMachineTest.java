@@ -188,7 +188,7 @@ class StreamStateMachineTest {
         log.close();
         Path snapshot = directory.resolve("snapshot");
         long snapshotIndex = stateMachine.writeSnapshot(snapshot);
-        var otherIndex = new RocksIndex(resources, directory.resolve("other"));
+        var otherIndex = new RocksIndex(resources, directory.resolve("other"), Runnable::run);
 
         try (var other = new StreamStateMachine(otherIndex, MAX_LOG_BYTES, Runnable::run, owner)) {
             other.installSnapshot(snapshot);
@@ -218,7 +218,7 @@ class StreamStateMachineTest {
     }
 
     private void openLog() throws IOException {
-        index = new RocksIndex(resources, directory.resolve("stream"));
+        index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run);
         stateMachine = new StreamStateMachine(index, MAX_LOG_BYTES, Runnable::run, owner);
         log = host.openLog(1, List.of(new Member(NODE_ID, rpc.getAddress())), true, stateMachine);
         feed = new LogFeedSource(stateMachine::getFeedHead, () -> Optional.of(log));

@@ -21,6 +21,7 @@ final class StoreMaintenance {
     /** Lets the log be purged during a snapshot, which writes more in one flush interval than the log should hold. */
     private static final long FLUSH_BYTES = 128 << 20;
 
+    private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(700);
     private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(3);
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
 
@@ -89,7 +90,7 @@ final class StoreMaintenance {
             unflushedBytes = 0;
             flushTask.start(() -> flushedIndex = store.flush());
         }
-        if (compactionTask.isIdle()) {
+        if (compactionTask.isDue(COMPACTION_INTERVAL)) {
             int bucketCount = Compactor.computeBucketBudget(uncompactedOperationCount);
             uncompactedOperationCount = 0;
             compactionTask.start(() -> compactor.compactBuckets(bounds, bucketCount));
