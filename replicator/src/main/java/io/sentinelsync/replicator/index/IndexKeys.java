@@ -44,6 +44,10 @@ public final class IndexKeys {
                 .toBytes();
     }
 
+    static boolean isDocumentKey(Bytes key) {
+        return key.array()[key.offset()] == DOCUMENT;
+    }
+
     public static Bytes getSuccessor(Bytes indexKey) {
         return encodeDocumentKey(
                 decodeCollection(indexKey), decodeDocumentKey(indexKey).getSuccessor());

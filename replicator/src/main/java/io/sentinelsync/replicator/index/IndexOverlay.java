@@ -1,6 +1,5 @@
 package io.sentinelsync.replicator.index;
 
-import com.google.common.collect.Maps;
 import io.sentinelsync.core.Bytes;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -23,13 +22,13 @@ public final class IndexOverlay {
      */
     public final class Prefetch implements AutoCloseable {
         private final long firstEntryNumber = releasedEntryCount;
-        private Map<Bytes, Optional<Bytes>> values = Map.of();
+        private final Map<Bytes, Optional<Bytes>> values = new HashMap<>();
 
         private Prefetch() {}
 
-        public void readValues(List<Bytes> keys) {
-            values = Maps.newHashMapWithExpectedSize(keys.size());
-            for (Bytes key : keys) {
+        /** Reads the value that {@code nextRecord} will replace, if that is likely to be needed. */
+        public void readValue(Bytes key, @Nullable Bytes nextRecord) {
+            if (!isKnownUnmoved(key, nextRecord)) {
                 values.put(key, Optional.ofNullable(appliedIndex.readValue(key)));
             }
         }
@@ -41,6 +40,7 @@ public final class IndexOverlay {
     }
 
     private final IndexReader appliedIndex;
+    private final LocationCache locations;
     private final Map<Bytes, IndexChange> pendingChanges = new HashMap<>();
     private final Queue<Prefetch> openPrefetches = new ConcurrentLinkedQueue<>();
 
@@ -50,8 +50,18 @@ public final class IndexOverlay {
     private volatile long releasedEntryCount;
     private @Nullable Prefetch currentPrefetch;
 
-    public IndexOverlay(IndexReader appliedIndex) {
+    public IndexOverlay(IndexReader appliedIndex, long hashSeed) {
         this.appliedIndex = appliedIndex;
+        locations = new LocationCache(hashSeed);
+    }
+
+    public void setCacheBytes(long cacheBytes) {
+        locations.setMaxBytes(cacheBytes);
+    }
+
+    /** Returns whether {@code key} is known, without a read, to have rows at the locations of {@code record}. */
+    public boolean isKnownUnmoved(Bytes key, @Nullable Bytes record) {
+        return locations.hasSameLocations(key, record);
     }
 
     public @Nullable Bytes readValue(Bytes key) {
@@ -92,6 +102,9 @@ public final class IndexOverlay {
 
     public void addChange(IndexChange change) {
         pendingChanges.put(change.key(), change);
+        if (IndexKeys.isDocumentKey(change.key())) {
+            locations.putRecord(change.key(), change.value());
+        }
     }
 
     /** Reports that the applied state now includes {@code changes}, those of the oldest uncommitted entry. */

@@ -58,7 +58,7 @@ public final class IndexRecords {
         return rows;
     }
 
-    private static Bytes skipHashes(Bytes record) {
+    static Bytes skipHashes(Bytes record) {
         var reader = new BinaryReader(record);
         reader.readRaw(reader.readVarInt() * Long.BYTES);
         return reader.readRemaining();

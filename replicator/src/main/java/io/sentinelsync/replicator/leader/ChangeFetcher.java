@@ -101,7 +101,7 @@ final class ChangeFetcher implements Runnable {
 
     private List<StreamEvent> evaluateEvents(List<ChangeEvent> events, IndexOverlay.Prefetch prefetch) {
         List<StreamEvent> evaluated = source.evaluateEvents(events);
-        prefetch.readValues(StreamEvent.listIndexKeys(evaluated));
+        StreamEvent.prefetchRecords(evaluated, prefetch);
         return evaluated;
     }
 

@@ -16,6 +16,10 @@ public record ResourceLimits(long appendBytes, long scanBytes, int readCount) {
         return Math.min(MAX_ENTRY_BYTES, appendBytes / 2);
     }
 
+    long getLocationCacheBytes() {
+        return appendBytes;
+    }
+
     long getChunkBytes() {
         return Math.min(MAX_CHUNK_BYTES, scanBytes / (2L * readCount));
     }

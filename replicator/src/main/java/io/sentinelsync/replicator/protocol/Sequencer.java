@@ -64,8 +64,13 @@ final class Sequencer {
     /** Applies a source write: a PUT for each row of {@code document}, and a REMOVE for each row that it lost. */
     void applyChange(EvaluatedDocument document) {
         changeCount++;
-        Bytes previous = index.readValue(document.indexKey());
         Bytes current = document.indexRecord();
+        if (index.isKnownUnmoved(document.indexKey(), current)) {
+            document.rows().forEach(this::addPut);
+            addIndexChange(new IndexChange(document.indexKey(), current));
+            return;
+        }
+        Bytes previous = index.readValue(document.indexKey());
         if (previous != null && (current == null || !IndexRecords.haveSameLocations(previous, current))) {
             Map<RowLocation, Long> lostRows = IndexRecords.decodeRows(previous);
             document.rows().forEach(row -> lostRows.remove(new RowLocation(row.bucket(), row.rowKey())));

@@ -1,10 +1,9 @@
 package io.sentinelsync.replicator.protocol;
 
-import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.ResumeToken;
-import java.util.ArrayList;
 import java.util.List;
 
 /** A change event after the work that needs no order: rule evaluation and parsing. */
@@ -19,13 +18,11 @@ public sealed interface StreamEvent permits EvaluatedDocument, StreamEvent.Senti
     /** The source changed documents without describing the changes. */
     record Discontinuity(String reason) implements StreamEvent {}
 
-    static List<Bytes> listIndexKeys(List<StreamEvent> events) {
-        List<Bytes> keys = new ArrayList<>(events.size());
+    static void prefetchRecords(List<StreamEvent> events, IndexOverlay.Prefetch prefetch) {
         for (StreamEvent event : events) {
             if (event instanceof EvaluatedDocument document) {
-                keys.add(document.indexKey());
+                prefetch.readValue(document.indexKey(), document.indexRecord());
             }
         }
-        return keys;
     }
 }

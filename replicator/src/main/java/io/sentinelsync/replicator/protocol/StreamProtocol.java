@@ -75,7 +75,8 @@ public final class StreamProtocol {
         this.effects = effects;
         this.limits = limits;
         stallTimeoutNanos = settings.stallTimeout().toNanos();
-        index = new IndexOverlay(appliedIndex);
+        index = new IndexOverlay(appliedIndex, random.nextLong());
+        index.setCacheBytes(limits.getLocationCacheBytes());
         sequencer = new Sequencer(ruleSet, applied.progress(), index);
         log = new LogWriter(applied.head().position().hash(), sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), nowNanos);
@@ -209,6 +210,7 @@ public final class StreamProtocol {
 
     public void setLimits(ResourceLimits newLimits) {
         limits = newLimits;
+        index.setCacheBytes(limits.getLocationCacheBytes());
     }
 
     /** Stops new chunk reads while the readers of the log are too far behind. */

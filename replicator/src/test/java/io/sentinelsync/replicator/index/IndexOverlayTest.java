@@ -15,7 +15,7 @@ final class IndexOverlayTest implements IndexReader {
     private static final Bytes SECOND = Bytes.fromUtf8("second");
 
     private final NavigableMap<Bytes, Bytes> applied = new TreeMap<>();
-    private final IndexOverlay overlay = new IndexOverlay(this);
+    private final IndexOverlay overlay = new IndexOverlay(this, 0);
     private int readCount;
 
     @Override
@@ -66,7 +66,7 @@ final class IndexOverlayTest implements IndexReader {
 
     private IndexOverlay.Prefetch prefetchKey() {
         IndexOverlay.Prefetch prefetch = overlay.openPrefetch();
-        prefetch.readValues(List.of(KEY));
+        prefetch.readValue(KEY, null);
         return prefetch;
     }
 

@@ -32,7 +32,8 @@ class SequencerTest {
         }
     };
 
-    private final Sequencer sequencer = new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX));
+    private final Sequencer sequencer =
+            new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX, 0));
 
     @BeforeEach
     void publishFirstCheckpoint() {

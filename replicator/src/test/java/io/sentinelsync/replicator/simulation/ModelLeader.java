@@ -185,7 +185,7 @@ final class ModelLeader implements StreamEffects {
                 () -> {
                     List<StreamEvent> events = evaluator.evaluateEvents(
                             opened.fetchBatch(1 << loop.getRandom().nextInt(10)));
-                    prefetch.readValues(StreamEvent.listIndexKeys(events));
+                    StreamEvent.prefetchRecords(events, prefetch);
                     return events;
                 },
                 (events, nowNanos) -> {

@@ -1,21 +1,30 @@
 package io.sentinelsync.simulator.changestream;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.sentinelsync.simulator.primary.SourceView;
+import io.sentinelsync.simulator.replica.EventBatch;
 import io.sentinelsync.simulator.replica.PrimaryProtocol;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogResponse;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Supplies one cursor with batches: from the node's cache or, with one page of read-ahead, from the primary. */
+/** Supplies one cursor with batches: from the node's cache, or from pages of the primary that it prepares in parallel. */
 final class BatchReader {
+    private static final int READ_AHEAD_PAGE_COUNT = 4;
+
     private final SourceView view;
     private final EventTail tail;
     private final Deque<DecodedBatch> unreadBatches = new ArrayDeque<>();
-    private @Nullable CompletableFuture<LogResponse> nextPage;
+    private final EventPipeline pipeline;
+    private final Deque<CompletableFuture<List<DecodedBatch>>> nextPages = new ArrayDeque<>();
+    private CompletableFuture<List<EventBatch>> lastRead = completedFuture(List.of());
 
-    BatchReader(SourceView view, EventTail tail) {
+    BatchReader(SourceView view, EventTail tail, EventPipeline pipeline) {
+        this.pipeline = pipeline;
         this.view = view;
         this.tail = tail;
     }
@@ -26,30 +35,65 @@ final class BatchReader {
         while (!unreadBatches.isEmpty() && unreadBatches.getFirst().batch().lastIndex() <= passedIndex) {
             unreadBatches.removeFirst();
         }
-        if (unreadBatches.isEmpty() && nextPage != null) {
-            acceptPage(nextPage, passedIndex);
+        while (unreadBatches.isEmpty() && !nextPages.isEmpty()) {
+            acceptPage(passedIndex);
         }
         if (unreadBatches.isEmpty() && tail.hasReceived(passedIndex + 1)) {
             DecodedBatch cached = tail.findBatch(passedIndex + 1);
             if (cached != null) {
                 return cached;
             }
-            acceptPage(view.readLog(PrimaryProtocol.READ_EVENTS, passedIndex), passedIndex);
+            addPage(readPage(passedIndex));
+            acceptPage(passedIndex);
         }
         return unreadBatches.peekFirst();
     }
 
-    private void acceptPage(CompletableFuture<LogResponse> page, long passedIndex) {
-        nextPage = null;
-        page.join().batches().stream()
-                .filter(batch -> batch.lastIndex() > passedIndex)
-                .map(DecodedBatch::decodeBatch)
-                .forEach(unreadBatches::add);
-        if (!unreadBatches.isEmpty()) {
-            long lastIndex = unreadBatches.getLast().batch().lastIndex();
-            if (tail.hasReceived(lastIndex + 1) && tail.findBatch(lastIndex + 1) == null) {
-                nextPage = view.readLog(PrimaryProtocol.READ_EVENTS, lastIndex);
-            }
+    private void acceptPage(long passedIndex) {
+        List<DecodedBatch> page = nextPages.getFirst().join();
+        nextPages.removeFirst();
+        if (page.isEmpty()) {
+            nextPages.clear();
+            return;
         }
+        page.stream()
+                .filter(decoded -> decoded.batch().lastIndex() > passedIndex)
+                .forEach(unreadBatches::add);
+        while (nextPages.size() < READ_AHEAD_PAGE_COUNT) {
+            addPage(lastRead.thenCompose(this::readNextPage));
+        }
+    }
+
+    private void addPage(CompletableFuture<List<EventBatch>> read) {
+        lastRead = read;
+        nextPages.add(read.thenApplyAsync(batches -> batches.stream()
+                .map(DecodedBatch::decodeBatch)
+                .map(this::transformEvents)
+                .toList()));
+    }
+
+    /** Returns an empty page once the cache has the next batch, or will have it. */
+    private CompletableFuture<List<EventBatch>> readNextPage(List<EventBatch> previous) {
+        if (previous.isEmpty()) {
+            return completedFuture(previous);
+        }
+        long lastIndex = previous.get(previous.size() - 1).lastIndex();
+        return tail.hasReceived(lastIndex + 1) && tail.findBatch(lastIndex + 1) == null
+                ? readPage(lastIndex)
+                : completedFuture(List.of());
+    }
+
+    private CompletableFuture<List<EventBatch>> readPage(long afterIndex) {
+        return view.readLog(PrimaryProtocol.READ_EVENTS, afterIndex).thenApply(LogResponse::batches);
+    }
+
+    /** Fills each event's cache of stage output. */
+    private DecodedBatch transformEvents(DecodedBatch decoded) {
+        try {
+            decoded.events().forEach(pipeline::transformEvent);
+        } catch (RuntimeException e) {
+            // The cursor gets the same exception when it reaches the event.
+        }
+        return decoded;
     }
 }

@@ -77,7 +77,7 @@ public final class ChangeCursor implements ServerCursor {
         this.view = view;
         this.tail = tail;
         this.documentLookup = documentLookup;
-        batchReader = new BatchReader(view, tail);
+
         stream = command.getStream();
         BsonDocument options = stages.get(0).argument().asDocument();
         checkOptions(options);
@@ -87,6 +87,7 @@ public final class ChangeCursor implements ServerCursor {
                 Values.readFlag(options, "allChangesForCluster") ? null : command.getDatabase(),
                 collection,
                 stages.subList(1, stages.size()));
+        batchReader = new BatchReader(view, tail, pipeline);
         BsonValue token = options.getOrDefault("resumeAfter", options.get("startAfter"));
         resumedPosition = token == null ? null : ResumeTokens.decodeToken(token);
 

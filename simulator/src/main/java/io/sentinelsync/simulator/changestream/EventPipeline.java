@@ -10,15 +10,15 @@ import io.sentinelsync.simulator.query.RawDocuments;
 import io.sentinelsync.simulator.query.ServerCode;
 import io.sentinelsync.simulator.query.Stage;
 import io.sentinelsync.simulator.replica.ChangeType;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
-/** The scope and the stages of one change cursor. Not thread-safe. */
+/** The scope and the stages of one change cursor. Thread-safe. */
 final class EventPipeline {
     private static final int MAX_CACHED_TOPICS = 4096;
 
@@ -29,7 +29,7 @@ final class EventPipeline {
     private final String stagesKey;
 
     /** Most filters read only the namespace and the operation type, so they are evaluated once per topic. */
-    private final Map<String, Filter.Match> matchesByTopic = new HashMap<>();
+    private final Map<String, Filter.Match> matchesByTopic = new ConcurrentHashMap<>();
 
     /** Both {@code database} and {@code collection} are null for cluster scope. */
     EventPipeline(@Nullable String database, @Nullable Namespace collection, List<Stage> pipeline) {

@@ -1,0 +1,85 @@
+package io.sentinelsync.replicator.index;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.primitives.Longs;
+import io.sentinelsync.core.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers the row locations of recently written documents in eight bytes each, so that an update that moves no row
+ * needs no index read. A general cache would take ten times that, in objects that the collector must trace.
+ *
+ * <p>A key's hash selects a set of slots, most recent first. A slot holds an 8-bit tag of the key, unique in its set,
+ * and a 56-bit hash of key and locations. For any thread but the writer, a result is only a hint.
+ */
+final class LocationCache {
+    private static final int SET_SIZE = 4;
+    private static final int INITIAL_SLOT_COUNT = 16;
+    private static final long TAG_MASK = 0xFFL << 56;
+
+    private final Hasher64 hasher;
+    private volatile long[] slots = new long[INITIAL_SLOT_COUNT];
+    private long maxSlotCount = INITIAL_SLOT_COUNT;
+    private long insertionCount;
+
+    /** A random {@code seed} keeps the writers of documents from constructing a collision. */
+    LocationCache(long seed) {
+        hasher = Hashing.xxh3_64(seed);
+    }
+
+    void setMaxBytes(long maxBytes) {
+        maxSlotCount = Longs.constrainToRange(maxBytes / Long.BYTES, INITIAL_SLOT_COUNT, 1 << 27);
+        if (slots.length > maxSlotCount) {
+            slots = new long[INITIAL_SLOT_COUNT];
+            insertionCount = 0;
+        }
+    }
+
+    /** Returns true only if the last record of {@code key} has the rows of {@code record}, their hashes apart. */
+    boolean hasSameLocations(Bytes key, @Nullable Bytes record) {
+        if (!IndexRecords.hasRows(record)) {
+            return false;
+        }
+        long[] table = slots;
+        long keyHash = hashBytes(key);
+        long expected = encodeSlot(keyHash, record);
+        int start = findSet(table, keyHash);
+        for (int index = start; index < start + SET_SIZE; index++) {
+            if (table[index] == expected) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void putRecord(Bytes key, @Nullable Bytes record) {
+        long[] table = slots;
+        long keyHash = hashBytes(key);
+        int start = findSet(table, keyHash);
+        int offset = 0;
+        while (offset < SET_SIZE && ((table[start + offset] ^ keyHash) & TAG_MASK) != 0) {
+            offset++;
+        }
+        System.arraycopy(table, start, table, start + 1, Math.min(offset, SET_SIZE - 1));
+        table[start] = encodeSlot(keyHash, record);
+        if (offset == SET_SIZE && ++insertionCount > table.length / 4 && 2L * table.length <= maxSlotCount) {
+            // Each key uses one copy of its old set from now on. Its slot in the other copy is never read again.
+            slots = Longs.concat(table, table);
+        }
+    }
+
+    private long encodeSlot(long keyHash, @Nullable Bytes record) {
+        long locationsHash =
+                record != null && IndexRecords.hasRows(record) ? hashBytes(IndexRecords.skipHashes(record)) : 0;
+        return (keyHash & TAG_MASK) | (hasher.hashLongLongToLong(keyHash, locationsHash) & ~TAG_MASK);
+    }
+
+    private long hashBytes(Bytes bytes) {
+        return hasher.hashBytesToLong(bytes.array(), bytes.offset(), bytes.length());
+    }
+
+    private static int findSet(long[] table, long keyHash) {
+        return (int) keyHash & (table.length - SET_SIZE);
+    }
+}
