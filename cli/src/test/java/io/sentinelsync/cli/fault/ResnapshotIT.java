@@ -74,7 +74,8 @@ class ResnapshotIT extends FaultClusterFixture {
     @Test
     void resnapshotsAfterGapInCounter() throws IOException {
         checkResnapshot("SENTINEL_GAP", () -> {
-            database.getCollection("_sentinel_sync").updateOne(Filters.empty(), Document.parse("{$inc: {counter: 5}}"));
+            database.getCollection("_sentinel_sync")
+                    .updateOne(Filters.empty(), Document.parse("{$inc: {counter: 5, complement: -5}}"));
             changeNotes();
         });
     }

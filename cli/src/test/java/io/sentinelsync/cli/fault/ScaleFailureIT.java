@@ -39,7 +39,7 @@ class ScaleFailureIT extends FaultClusterFixture {
     private static final Duration RETENTION = Duration.ofSeconds(7);
     private static final int STREAM_COUNT = 12;
     private static final int REQUESTS_PER_SECOND = 5000;
-    private static final int REQUEST_COUNT = 5 * REQUESTS_PER_SECOND;
+    private static final Duration LOAD_DURATION = Duration.ofSeconds(20);
     /** Bounds the open sockets. A machine that cannot sustain REQUESTS_PER_SECOND gets the highest rate that it can. */
     private static final int MAX_PENDING_REQUESTS = 500;
 
@@ -118,7 +118,7 @@ class ScaleFailureIT extends FaultClusterFixture {
             Map<RequestKey, Long> answers = sendRequestsOfDistinctUsers(ruleSets);
             long writeCount = simulator.getCounters().serviceWriteCount() - initialWriteCount;
             System.out.printf(
-                    "requestCount=%d, writeCount=%d, duration=%s%n", REQUEST_COUNT, writeCount, loadTime.stop());
+                    "requestCount=%d, writeCount=%d, duration=%s%n", answers.size(), writeCount, loadTime.stop());
             assertThat(writeCount).isLessThanOrEqualTo(300 * loadTime.elapsed().toMillis() / 1000);
 
             // A user key is unknown until its one request arrives, so a bump that carries it was issued afterwards
@@ -153,7 +153,8 @@ class ScaleFailureIT extends FaultClusterFixture {
         CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
             RateLimiter rateLimiter = RateLimiter.create(REQUESTS_PER_SECOND);
             var permits = new Semaphore(MAX_PENDING_REQUESTS);
-            for (int index = 0; index < REQUEST_COUNT; index++) {
+            var loadTime = Stopwatch.createStarted();
+            for (int index = 0; loadTime.elapsed().compareTo(LOAD_DURATION) < 0; index++) {
                 rateLimiter.acquire();
                 permits.acquireUninterruptibly();
                 String ruleSet = ruleSets.get(index / listNodes().size() % STREAM_COUNT);
