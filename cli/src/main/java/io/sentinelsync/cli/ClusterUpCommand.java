@@ -17,7 +17,6 @@ import io.sentinelsync.source.SourceSettings;
 import io.sentinelsync.source.mongo.MongoSource;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +79,7 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        boolean exists = Files.exists(directory.resolve(ClusterDescriptor.FILE_NAME));
+        boolean exists = ClusterDescriptor.existsIn(directory);
         if (exists) {
             checkOptionsMatch(LocalCluster.open(directory).getDescriptor());
         }
@@ -125,7 +124,7 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     /** Checks the rules and an external source before any file or process is created. */
     private String readCheckedRules(Path file) throws IOException {
-        String text = Files.readString(file);
+        String text = InputFiles.readText(file);
         SyncRules rules = SyncRules.compile(text, file.toString(), database);
         if (sourceUri != null) {
             try (Source source = MongoSource.connect(SourceSettings.createDefault(sourceUri, database))) {

@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "demo",
         description =
-                "Runs tablets on a local cluster, prints each confirmed edit, and kills the stream's leader on the way.")
+                "Runs tablets on a local cluster, prints each confirmed edit, and kills the stream's leader during the run.")
 final class DemoCommand implements Callable<Integer> {
     @Option(
             names = "--duration",
@@ -65,7 +65,7 @@ final class DemoCommand implements Callable<Integer> {
     }
 
     private static void removeCluster(Path directory) {
-        if (Files.exists(directory.resolve(ClusterDescriptor.FILE_NAME))) {
+        if (ClusterDescriptor.existsIn(directory)) {
             LocalCluster.open(directory).close();
         }
         try {
@@ -85,10 +85,9 @@ final class DemoCommand implements Callable<Integer> {
 
         @Override
         public void onProgress(String message) {
-            Path descriptorFile = directory.resolve(ClusterDescriptor.FILE_NAME);
             System.out.println(message);
-            if (Files.exists(descriptorFile) && !hasPrintedDashboards.getAndSet(true)) {
-                ClusterDescriptor cluster = ClusterDescriptor.readFile(descriptorFile);
+            if (ClusterDescriptor.existsIn(directory) && !hasPrintedDashboards.getAndSet(true)) {
+                ClusterDescriptor cluster = ClusterDescriptor.readFromDirectory(directory);
                 cluster.nodes()
                         .forEach(node -> System.out.printf(
                                 "Dashboard on %s: %s/#token=%s%n", node.id(), node.adminUrl(), cluster.adminToken()));

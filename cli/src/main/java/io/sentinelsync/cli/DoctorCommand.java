@@ -94,7 +94,7 @@ final class DoctorCommand implements Callable<Integer> {
         if (rulesFile == null) {
             return CollectionFilter.of(List.of(), List.of(""));
         }
-        SyncRules rules = SyncRules.compile(Files.readString(rulesFile), rulesFile.toString(), database);
+        SyncRules rules = InputFiles.compileRules(rulesFile, database);
         return CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes());
     }
 

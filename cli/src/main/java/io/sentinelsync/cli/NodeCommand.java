@@ -72,7 +72,7 @@ final class NodeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("Give --directory or --config.");
         }
         NodeConfig config = NodeConfig.readFile(file, System.getenv());
-        if (config.cluster().initialNodes().stream()
+        if (config.cluster().founders().stream()
                 .allMatch(founder -> founder.id().equals(config.cluster().nodeId()))) {
             throw new IllegalArgumentException("cluster.founders must list the founders of the cluster to join.");
         }

@@ -31,7 +31,7 @@ final class VerifyCommand implements Callable<Integer> {
     private boolean replicasOnly;
 
     @Option(names = "--json", description = "Prints the report as JSON.")
-    private boolean json;
+    private boolean printsJson;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -48,7 +48,7 @@ final class VerifyCommand implements Callable<Integer> {
                     client.sendRequest("GET", AdminClient.formatPath("verifications", report.id()), null),
                     VerificationReport.class);
         }
-        if (json) {
+        if (printsJson) {
             System.out.println(Json.encode(report).toUtf8());
         } else {
             printReport(report);

@@ -1,6 +1,7 @@
 package io.sentinelsync.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -34,6 +35,11 @@ class ArchitectureTest {
         for (int index = 0; index < MODULES.size() - 1; index++) {
             forbidDependencies(MODULES.get(index), MODULES.subList(index + 1, MODULES.size()));
         }
+    }
+
+    @Test
+    void subpackagesHaveNoDependencyCycles() {
+        slices().matching("io.sentinelsync.(*).(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

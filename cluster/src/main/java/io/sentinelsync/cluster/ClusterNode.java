@@ -48,7 +48,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
             metadata = new ReplicatedMetadata(
                     settings.nodeId(),
                     settings.dataDirectory().resolve("metadata"),
-                    settings.initialNodes(),
+                    settings.founders(),
                     rpc,
                     raftHost,
                     fatalError::complete);

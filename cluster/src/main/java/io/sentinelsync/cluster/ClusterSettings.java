@@ -15,7 +15,7 @@ import java.util.Set;
 /**
  * A node's identity and its placement policy.
  *
- * @param initialNodes the founders, identical on all of them; any other node lists at least one node of the cluster
+ * @param founders the founders, identical on all of them; any other node lists at least one node of the cluster
  * @param replacementTimeout how long a node is unreachable before its Raft members and partitions move
  * @param settleTime how long a node that returns must stay reachable before leaders and data move to it
  */
@@ -24,7 +24,7 @@ public record ClusterSettings(
         Path dataDirectory,
         String zone,
         Set<Role> roles,
-        List<Member> initialNodes,
+        List<Member> founders,
         Duration replacementTimeout,
         Duration settleTime) {
     public static final String DEFAULT_ZONE = "default";
@@ -33,24 +33,24 @@ public record ClusterSettings(
 
     public ClusterSettings {
         roles = Sets.immutableEnumSet(roles);
-        initialNodes = List.copyOf(initialNodes);
+        founders = List.copyOf(founders);
         checkArgument(!roles.isEmpty(), "roles is empty");
-        checkArgument(!initialNodes.isEmpty(), "initialNodes is empty");
+        checkArgument(!founders.isEmpty(), "founders is empty");
         checkArgument(
-                initialNodes.stream().map(Member::id).distinct().count() == initialNodes.size()
-                        && initialNodes.stream().map(Member::address).distinct().count() == initialNodes.size(),
-                "initialNodes repeats an ID or an address: %s",
-                initialNodes);
+                founders.stream().map(Member::id).distinct().count() == founders.size()
+                        && founders.stream().map(Member::address).distinct().count() == founders.size(),
+                "founders repeats an ID or an address: %s",
+                founders);
     }
 
     /** Returns the settings of a node with all roles. */
-    public static ClusterSettings createDefault(NodeId nodeId, Path dataDirectory, List<Member> initialNodes) {
+    public static ClusterSettings createDefault(NodeId nodeId, Path dataDirectory, List<Member> founders) {
         return new ClusterSettings(
                 nodeId,
                 dataDirectory,
                 DEFAULT_ZONE,
                 EnumSet.allOf(Role.class),
-                initialNodes,
+                founders,
                 DEFAULT_REPLACEMENT_TIMEOUT,
                 DEFAULT_SETTLE_TIME);
     }

@@ -55,11 +55,11 @@ public final class Membership {
     static void registerNode(
             ClusterSettings settings, Address address, MetadataSnapshot snapshot, MetadataChanges changes) {
         if (snapshot.get(MetadataPlacement.KEY).isEmpty()) {
-            if (!settings.initialNodes().contains(new Member(settings.nodeId(), address))) {
+            if (!settings.founders().contains(new Member(settings.nodeId(), address))) {
                 throw new ServiceException(ClusterError.METADATA_UNAVAILABLE, "No founder has registered yet.");
             }
-            changes.put(MetadataPlacement.KEY, new MetadataPlacement(settings.initialNodes(), List.of()));
-            for (Member founder : settings.initialNodes()) {
+            changes.put(MetadataPlacement.KEY, new MetadataPlacement(settings.founders(), List.of()));
+            for (Member founder : settings.founders()) {
                 changes.put(
                         NodeRecord.TABLE.getKey(founder.id()),
                         NodeRecord.createActive(founder.id(), founder.address(), settings.zone(), Set.of()));

@@ -47,15 +47,16 @@ class ClusterNodeTest {
                     .join();
             cluster.stopNodes(coordinator);
             updates.forEach(CompletableFuture::join);
-            ClusterNode survivor = cluster.listNodes().get(0);
-            assertThat(survivor.getMetadata().readLatest().join().get(COUNTER)).contains(61);
+            ClusterNode runningNode = cluster.listNodes().get(0);
+            assertThat(runningNode.getMetadata().readLatest().join().get(COUNTER))
+                    .contains(61);
             var stoppedId = new NodeId("n" + coordinator);
-            await().until(() -> !survivor.getLiveness().isAlive(stoppedId));
+            await().until(() -> !runningNode.getLiveness().isAlive(stoppedId));
 
             cluster.startNodes(coordinator);
             assertThat(cluster.getNode(coordinator).getMetadata().getSnapshot().get(COUNTER))
                     .contains(61);
-            await().until(() -> survivor.getLiveness().isAlive(stoppedId));
+            await().until(() -> runningNode.getLiveness().isAlive(stoppedId));
         }
     }
 

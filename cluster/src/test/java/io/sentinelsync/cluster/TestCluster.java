@@ -68,7 +68,7 @@ public final class TestCluster implements AutoCloseable {
     /** Starts a further node and returns its index. */
     public int addNode(String zone, Set<Role> roles) {
         int index = members.size();
-        defineNode(createMember(index), zone, roles, settings.get(0).initialNodes());
+        defineNode(createMember(index), zone, roles, settings.get(0).founders());
         startNodes(index);
         return index;
     }

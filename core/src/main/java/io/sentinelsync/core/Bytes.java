@@ -10,7 +10,7 @@ import java.util.HexFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A view of a byte array range that nobody modifies, compared by content as unsigned bytes. */
+/** A view of a byte array range that must not be modified, compared by content as unsigned bytes. */
 public final class Bytes implements Comparable<Bytes> {
     public static final Bytes EMPTY = wrap(new byte[0]);
     private static final Hasher64 HASHER = Hashing.xxh3_64();

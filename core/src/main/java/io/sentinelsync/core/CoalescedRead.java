@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares linearizable reads between callers. A caller never joins the read in progress, which may have started before
- * a write that the caller knows of; it joins the next one. Thread-safe.
+ * a write that the caller has observed; it joins the next one. Thread-safe.
  */
 public final class CoalescedRead<T> {
     private final Supplier<CompletableFuture<T>> reader;

@@ -3,7 +3,7 @@ package io.sentinelsync.sentinel;
 import io.sentinelsync.core.StreamId;
 
 /**
- * Asks for stamps in the sentinel. Thread-safe, non-blocking and best effort: a caller repeats its call, with the same
+ * Requests stamps in the sentinel. Thread-safe, non-blocking and best effort: a caller repeats its call, with the same
  * nonce, until it observes the result in the change stream. A stamp can appear in several bumps, each issued after the
  * first call (I1). Failed bumps and writer changes are retried internally, so repeating once a second is enough.
  */

@@ -13,7 +13,7 @@ import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 public record SentinelEpoch(long epoch, long floor, long ceiling, boolean installed) {
     public static final MetadataKey<SentinelEpoch> KEY = new MetadataKey<>("sentinel-epoch", SentinelEpoch.class);
 
-    /** Stands for the record in a cluster that has none yet. */
+    /** The default in a cluster that has none yet. */
     public static final SentinelEpoch NONE = new SentinelEpoch(0, 0, 0, false);
 
     /** The counters reserved ahead of the current one: ten days of bumps at 300 per second. */

@@ -9,7 +9,7 @@ import java.util.Map;
  * @param truncatedIndex the index of the last change that retention removed
  * @param serviceWriteCount write commands of the service, all of which concern the sentinel
  * @param scannedBytesByStream bytes that the service's scans examined, by their {@code comment}
- * @param tokenErrorCountsByStream how often a change stream was told that its position is expired or invalidated
+ * @param tokenErrorCountsByStream how often a change stream failed because its position was expired or invalidated
  */
 public record SimulatorCounters(
         long commitIndex,

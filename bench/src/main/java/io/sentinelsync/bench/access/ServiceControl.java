@@ -191,7 +191,7 @@ public final class ServiceControl {
             Optional<String> migrationAction = deployments.keySet().stream()
                     .map(fleet::getView)
                     .filter(view -> view.getRuleSet().equals(ruleSet))
-                    .map(survivor -> survivor.getSpec().replaces() == stopped.getIndex() ? "finish" : "abort")
+                    .map(remaining -> remaining.getSpec().replaces() == stopped.getIndex() ? "finish" : "abort")
                     .findFirst();
             retryCommand(() -> migrationAction.ifPresentOrElse(
                     action -> admin.controlMigration(ruleSet, Map.of("action", action)),

@@ -14,7 +14,7 @@ import java.util.List;
  * commits too is harmless.
  */
 public final class Checker {
-    /** Learns that an owner gained or lost a document. */
+    /** Is notified when an owner gained or lost a document. */
     public interface OwnershipListener {
         void recordOwnership(long documentKey, int owner, boolean isOwned);
     }

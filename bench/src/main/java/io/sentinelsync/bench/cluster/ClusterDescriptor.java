@@ -37,6 +37,14 @@ public record ClusterDescriptor(
 
     public record SourceNode(long pid, String dataDirectory, SimulatorConfig.Node endpoints) {}
 
+    public static boolean existsIn(Path directory) {
+        return Files.exists(directory.resolve(FILE_NAME));
+    }
+
+    public static ClusterDescriptor readFromDirectory(Path directory) {
+        return readFile(directory.resolve(FILE_NAME));
+    }
+
     public static ClusterDescriptor readFile(Path file) {
         try {
             return Json.decode(Bytes.wrap(Files.readAllBytes(file)), ClusterDescriptor.class);

@@ -33,7 +33,7 @@ final class ClusterFiles {
     private static final String HOST = "127.0.0.1";
 
     private record NodeAddresses(Address sync, Address admin, Address rpc) {
-        static NodeAddresses allocate(IntSupplier ports) {
+        static NodeAddresses allocatePorts(IntSupplier ports) {
             return new NodeAddresses(allocateAddress(ports), allocateAddress(ports), allocateAddress(ports));
         }
     }
@@ -42,7 +42,7 @@ final class ClusterFiles {
 
     static void createCluster(LocalClusterSettings settings) {
         IntSupplier ports = createPortSupplier(settings);
-        List<NodeAddresses> addresses = Stream.generate(() -> NodeAddresses.allocate(ports))
+        List<NodeAddresses> addresses = Stream.generate(() -> NodeAddresses.allocatePorts(ports))
                 .limit(settings.nodeCount)
                 .toList();
         List<SimulatorConfig.Node> simulatorNodes = IntStream.rangeClosed(1, settings.sourceNodeCount)
@@ -76,8 +76,8 @@ final class ClusterFiles {
                             .getConfigFile()
                             .toFile())
                     .at("/cluster/founders");
-            return descriptor.withNode(
-                    createServiceNode(settings, descriptor, NodeAddresses.allocate(FreePorts::allocatePort), founders));
+            return descriptor.withNode(createServiceNode(
+                    settings, descriptor, NodeAddresses.allocatePorts(FreePorts::allocatePort), founders));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

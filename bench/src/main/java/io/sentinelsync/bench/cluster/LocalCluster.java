@@ -34,8 +34,7 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(LocalClusterSettings settings, boolean isDetached) {
         this.settings = settings;
         this.isDetached = isDetached;
-        this.admin = ClusterDescriptor.readFile(settings.directory.resolve(ClusterDescriptor.FILE_NAME))
-                .createAdminClient();
+        this.admin = ClusterDescriptor.readFromDirectory(settings.directory).createAdminClient();
         try {
             // Processes are recognized by their configuration path, so every spelling must give the same one.
             this.directory = settings.directory.toRealPath();
@@ -63,7 +62,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the current content of cluster.json. */
     public ClusterDescriptor getDescriptor() {
-        return ClusterDescriptor.readFile(directory.resolve(ClusterDescriptor.FILE_NAME));
+        return ClusterDescriptor.readFromDirectory(directory);
     }
 
     public AdminClient getAdmin() {

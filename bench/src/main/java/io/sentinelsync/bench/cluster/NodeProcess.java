@@ -80,7 +80,7 @@ record NodeProcess(Path directory) {
     /** Returns whether the process ended within {@code timeout}. */
     boolean waitForExit(ProcessHandle process, Duration timeout) {
         boolean hasExited = waitUntil(() -> findProcess(process.pid()).isEmpty(), timeout);
-        // The command line disappears before the sockets close. A zombie that nobody reaps stays alive.
+        // The command line disappears before the sockets close. isAlive stays true for an unreaped zombie process.
         waitUntil(() -> !hasExited || !process.isAlive(), Duration.ofSeconds(2));
         return hasExited;
     }

@@ -38,7 +38,7 @@ final class WorkloadOptions {
         if (file == null) {
             throw new ServiceException(BenchError.INVALID_BENCH_OPTIONS, "The option --workload is required.");
         }
-        WorkloadFile workloadFile = WorkloadFile.read(
+        WorkloadFile workloadFile = WorkloadFile.readFile(
                 file,
                 new Overrides(scaleDown, scaleFactor, coldDataFactor, warmupSeconds, durationSeconds, nodeCount, seed));
         workloadFile.parseWorkload();

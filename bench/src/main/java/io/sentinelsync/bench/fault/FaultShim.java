@@ -88,12 +88,12 @@ public final class FaultShim {
                 }
             }
         }
-        forgetUnsyncedWrites();
+        markWritesDurable();
         return droppedBytes;
     }
 
     /** Treats all writes of the ended process as durable, as the operating system makes them after a crash. */
-    synchronized void forgetUnsyncedWrites() {
+    synchronized void markWritesDurable() {
         control.put(HEADER_LENGTH, new long[SLOT_COUNT * SLOT_LENGTH]);
     }
 }

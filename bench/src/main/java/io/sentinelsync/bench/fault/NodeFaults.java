@@ -138,7 +138,7 @@ public final class NodeFaults {
         }
         long restartMicros = EpochClock.getMicros() + EpochClock.toMicros(seconds);
         String details = stopProcess(action, node, seconds);
-        instrumentation.findShim(node).ifPresent(FaultShim::forgetUnsyncedWrites);
+        instrumentation.findShim(node).ifPresent(FaultShim::markWritesDurable);
         if (Double.isInfinite(action.durationSeconds()) && action.kind() != ActionKind.ROLLING_RESTART) {
             permanentlyStoppedNodes.add(node);
             return details;

@@ -46,7 +46,7 @@ public final class StreamView {
     }
 
     /**
-     * A rule set runs two versions at most. Of three or more, those that no cutover names serve nobody, so they become
+     * A rule set runs two versions at most. Of three or more, those that no cutover names serve no tablet, so they become
      * rule sets of their own, which causes the same load.
      */
     private static boolean isMigrationCandidate(Workload workload, int stream) {

@@ -46,11 +46,11 @@ public record EditLoad(
         arrivals.schedulePoisson(scheduler, fleet.getWorkload(), edit.rate(), 1, (owner, second) -> {
             int index = canEdit.test(owner) ? owner : arrivals.drawReplacement(canEdit, second, random);
             measurements.addCount(index < 0 ? Counter.EDITS_WITHOUT_TABLET : Counter.EDITS, 1);
-            tablets.findTablet(index).ifPresent(tablet -> makeEdit(edit, tablet, second, keySampler, random));
+            tablets.findTablet(index).ifPresent(tablet -> submitEdit(edit, tablet, second, keySampler, random));
         });
     }
 
-    private void makeEdit(Edit edit, Tablet tablet, double second, SkewSampler keySampler, RandomGenerator random) {
+    private void submitEdit(Edit edit, Tablet tablet, double second, SkewSampler keySampler, RandomGenerator random) {
         Tablet.Slice slice = tablet.getSlice();
         List<CompletableFuture<BatchAcknowledged>> acknowledgements = new ArrayList<>();
         for (long count = edit.writesPerEdit().sampleCount(random); count > 0; count--) {

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends writes to the source in batches of one collection and command, and repeats a batch until it is acknowledged. A
- * repeated update can apply twice, which the checker learns from the commit order. Thread-safe.
+ * repeated update can apply twice, which the checker reads from the commit order. Thread-safe.
  */
 public final class SourceWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SourceWriter.class);

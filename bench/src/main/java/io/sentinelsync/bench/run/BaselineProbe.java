@@ -22,7 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Connects one tablet per rule set during setup, to learn bucket names and checkpoint IDs. */
+/** Connects one tablet per rule set during setup, to read bucket names and checkpoint IDs. */
 final class BaselineProbe implements AutoCloseable {
     private static final double TIMEOUT_SECONDS = 600;
 

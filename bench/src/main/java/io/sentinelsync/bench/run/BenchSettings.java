@@ -8,7 +8,6 @@ import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.core.ServiceException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -137,7 +136,7 @@ public final class BenchSettings {
             checkOption(workload.streams().size() == 1, "--sync-url needs a workload with exactly one stream.");
         }
         checkOption(
-                !startsCluster() || !Files.exists(directory.resolve(ClusterDescriptor.FILE_NAME)),
+                !startsCluster() || !ClusterDescriptor.existsIn(directory),
                 "%s already holds a cluster. Remedy: use a new directory, or --cluster if it is running."
                         .formatted(directory));
         servicePids.forEach(pid -> checkOption(ProcessHandle.of(pid).isPresent(), "No process has --pid " + pid + "."));

@@ -37,7 +37,7 @@ import java.util.Map;
 
 /** Runs a workload from setup to result. Every process that it starts has ended when a method returns. */
 public final class Benchmark {
-    /** Leaves room for request connections under a limit of 20,000 file descriptors. */
+    /** Reserves the rest of a limit of 20,000 file descriptors for request connections. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 15_000;
 
     private static final int MAX_TABLETS_IN_THIS_PROCESS = 1000;
@@ -79,7 +79,7 @@ public final class Benchmark {
 
     /** Runs this machine's part of the workload. */
     public static RunResult measureWorkload(BenchSettings settings) throws IOException, InterruptedException {
-        return new Benchmark(settings).measure();
+        return new Benchmark(settings).measureRun();
     }
 
     /** Loads a running source and deploys to a running cluster, so that runs from several machines can follow. */
@@ -110,7 +110,7 @@ public final class Benchmark {
         return (int) Math.ceil(connectionCount / machineCount / MAX_CONNECTIONS_PER_PROCESS);
     }
 
-    private RunResult measure() throws IOException, InterruptedException {
+    private RunResult measureRun() throws IOException, InterruptedException {
         loadMongoSource();
         settings.listener.onProgress("Starting %s with %d tablets in %s"
                 .formatted(workload.name(), workload.population().tablets(), settings.directory));

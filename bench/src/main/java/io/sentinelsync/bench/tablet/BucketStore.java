@@ -87,7 +87,7 @@ final class BucketStore {
         this.streamCount = streamCount;
     }
 
-    /** Adds a bucket as if downloaded through {@code afterOpId}. The first checkpoint's checksum is taken on trust. */
+    /** Adds a bucket as if downloaded through {@code afterOpId}. The first checkpoint's checksum is not verified. */
     void adoptBucket(BucketName name, long afterOpId) {
         var bucket = new Bucket(name);
         bucket.afterOpId = afterOpId;

@@ -48,7 +48,7 @@ public final class ReadGate extends ChannelDuplexHandler {
         releaseBuffers(handlerContext);
     }
 
-    /** Decoders ask for more input on their own when automatic reading is off. */
+    /** Netty's decoders call {@code read} themselves when {@code autoRead} is false. */
     @Override
     public void read(ChannelHandlerContext handlerContext) {
         if (heldBuffers.isEmpty()) {

@@ -186,15 +186,15 @@ final class StreamConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /** Stops reading for good and leaves the socket open. */
-    void abandon() {
+    /** Stops reading permanently and leaves the socket open. */
+    void leaveHalfOpen() {
         isClosed = true;
         releaseIncompleteLine();
         setReading(false);
     }
 
     void close() {
-        abandon();
+        leaveHalfOpen();
         if (connecting.channel().isRegistered()) {
             connecting.channel().close();
         }

@@ -136,7 +136,7 @@ public final class Tablet {
             if (closeMode == CloseMode.SILENT && connection != null) {
                 // Keeps one half-open connection per tablet, which bounds the descriptor count.
                 StreamConnection previous = abandonedConnection;
-                connection.abandon();
+                connection.leaveHalfOpen();
                 abandonedConnection = connection;
                 connection = previous;
             }

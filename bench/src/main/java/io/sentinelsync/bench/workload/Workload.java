@@ -96,7 +96,7 @@ public record Workload(
         EMPTY
     }
 
-    /** Whether the server learns that a tablet went offline. */
+    /** Whether a tablet that goes offline closes its connection. */
     public enum CloseMode implements FormatName {
         GRACEFUL,
         SILENT

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public record WorkloadFile(String fileName, String text, Overrides overrides) {
     private static final int DISK_BYTES_PER_SOURCE_BYTE = 6;
 
-    public static WorkloadFile read(Path path, Overrides overrides) {
+    public static WorkloadFile readFile(Path path, Overrides overrides) {
         try {
             return new WorkloadFile(path.toString(), Files.readString(path), overrides);
         } catch (IOException e) {

@@ -38,7 +38,7 @@ class CheckerOracleTest {
         boolean hasDroppedOperation = false;
         for (int round = 0; round < 8; round++) {
             for (int count = random.nextInt(8); count > 0; count--) {
-                makeRandomWrite(tablet, random);
+                applyRandomWrite(tablet, random);
                 states.put(tablet.commitIndex, computeSlice(tablet));
             }
             if (random.nextInt(10) == 0) {
@@ -77,7 +77,7 @@ class CheckerOracleTest {
         return false;
     }
 
-    private static void makeRandomWrite(CheckedTablet tablet, RandomGenerator random) {
+    private static void applyRandomWrite(CheckedTablet tablet, RandomGenerator random) {
         List<LoggedOperation> documents = tablet.listDocuments();
         if (documents.isEmpty() || random.nextInt(5) == 0) {
             tablet.writeDocument(

@@ -80,7 +80,7 @@ class WorkloadParserTest {
 
     @Test
     void reducesColdDataOnlyIfDiskIsTooSmall() {
-        WorkloadFile peak = WorkloadFile.read(Path.of("../workloads/peak.yaml"), SCALE_DOWN);
+        WorkloadFile peak = WorkloadFile.readFile(Path.of("../workloads/peak.yaml"), SCALE_DOWN);
 
         assertThat(peak.fitToDisk(2_000_000_000_000L).describeOverrides()).doesNotContain("reduced data");
         assertThat(peak.fitToDisk(1_000_000_000_000L).describeOverrides()).contains("reduced data");
@@ -89,7 +89,7 @@ class WorkloadParserTest {
     @Test
     void parsesEveryShippedWorkloadAndServesEveryTablet() throws IOException {
         assertThat(MoreFiles.listFiles(Path.of("../workloads"))).isNotEmpty().allSatisfy(path -> {
-            var fleet = new Fleet(WorkloadFile.read(path, SCALE_DOWN).parseWorkload());
+            var fleet = new Fleet(WorkloadFile.readFile(path, SCALE_DOWN).parseWorkload());
             assertThat(fleet.getTopology().getTablets().stream()
                             .map(fleet::getInitialStream)
                             .min()
@@ -100,7 +100,7 @@ class WorkloadParserTest {
 
     @Test
     void drawsReproducibleCampaignOfAllFaultKinds() {
-        WorkloadFile file = WorkloadFile.read(Path.of("../workloads/random-faults.yaml"), Overrides.NONE);
+        WorkloadFile file = WorkloadFile.readFile(Path.of("../workloads/random-faults.yaml"), Overrides.NONE);
         List<Action> faults = file.parseWorkload().randomFaults();
 
         assertThat(faults)

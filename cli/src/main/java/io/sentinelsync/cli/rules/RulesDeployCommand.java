@@ -3,11 +3,11 @@ package io.sentinelsync.cli.rules;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.bench.cluster.AdminClient;
 import io.sentinelsync.cli.AdminOptions;
+import io.sentinelsync.cli.InputFiles;
 import io.sentinelsync.cli.StatusCommand;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.server.migration.RuleSets;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -64,7 +64,7 @@ final class RulesDeployCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         AdminClient client = admin.createClient();
         var request = new RuleSets.DeployRequest(
-                Files.readString(file),
+                InputFiles.readText(file),
                 file.toString(),
                 audience,
                 isManual,

@@ -2,13 +2,14 @@ package io.sentinelsync.cli.rules;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Booleans;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import io.sentinelsync.bench.cluster.ClusterDescriptor;
+import io.sentinelsync.cli.InputFiles;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.rules.RequestContext;
@@ -21,7 +22,6 @@ import io.sentinelsync.rules.explain.JsonDocuments;
 import io.sentinelsync.rules.explain.RulesExplainer;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,10 +98,9 @@ final class RulesExplainCommand implements Callable<Integer> {
                         && (documentId == null || documentFile == null),
                 "To explain a document, give --collection with either --id or --document.");
         if (directory != null) {
-            JsonNode cluster =
-                    Json.decode(Bytes.wrap(Files.readAllBytes(directory.resolve("cluster.json"))), JsonNode.class);
-            sourceUri = cluster.required("sourceUri").asText();
-            database = cluster.required("database").asText();
+            ClusterDescriptor cluster = ClusterDescriptor.readFromDirectory(directory);
+            sourceUri = cluster.sourceUri();
+            database = cluster.database();
         }
         SyncRules rules = InputFiles.compileRules(file, database);
         if (sourceUri == null) {

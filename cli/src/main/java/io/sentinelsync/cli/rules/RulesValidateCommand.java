@@ -1,5 +1,6 @@
 package io.sentinelsync.cli.rules;
 
+import io.sentinelsync.cli.InputFiles;
 import io.sentinelsync.rules.SyncRules;
 import java.io.IOException;
 import java.nio.file.Path;

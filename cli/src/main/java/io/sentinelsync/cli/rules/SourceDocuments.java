@@ -3,6 +3,7 @@ package io.sentinelsync.cli.rules;
 import com.mongodb.client.MongoDatabase;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.explain.DocumentSource;
+import io.sentinelsync.source.RawBson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +21,6 @@ record SourceDocuments(MongoDatabase database) implements DocumentSource {
     public void scanDocuments(String collection, BsonDocument filter, Consumer<Bytes> consumer) {
         database.getCollection(collection, RawBsonDocument.class)
                 .find(filter)
-                .forEach(document -> consumer.accept(
-                        Bytes.wrap(document.getBackingArray(), document.getByteOffset(), document.getByteLength())));
+                .forEach(document -> consumer.accept(RawBson.encodeDocument(document)));
     }
 }

@@ -54,7 +54,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     public ReplicatedMetadata(
             NodeId nodeId,
             Path directory,
-            List<Member> initialNodes,
+            List<Member> founders,
             Rpc rpc,
             RaftHost host,
             Consumer<Throwable> onFatalError)
@@ -67,14 +67,14 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         server = new MetadataServer(rpc, host, directory.resolve("state"), this::listVoters);
         host.addWitness(
                 groupId -> groupId == MetadataPlacement.GROUP_ID ? getSnapshot().getVersion() : 0);
-        Iterables.concat(initialNodes, listVoters()).forEach(member -> client.addCandidate(member.address()));
+        Iterables.concat(founders, listVoters()).forEach(member -> client.addCandidate(member.address()));
         // A node with a copy knows that the cluster exists, so it never founds one.
         if (copy.clusterId() != 0) {
             followPlacement(copy.snapshot());
-        } else if (initialNodes.stream().anyMatch(member -> member.id().equals(nodeId))) {
-            server.openLog(initialNodes, true);
+        } else if (founders.stream().anyMatch(member -> member.id().equals(nodeId))) {
+            server.openLog(founders, true);
         } else if (host.listStoredGroups().contains(MetadataPlacement.GROUP_ID)) {
-            server.openLog(initialNodes, false);
+            server.openLog(founders, false);
         }
         followLeader();
     }

@@ -37,7 +37,7 @@ public final class CaseGenerator {
         String config = "config: {edition: %d%s}\n"
                 .formatted(
                         edition,
-                        pickOne(
+                        chooseRandomly(
                                 "",
                                 "",
                                 ", fixed_booleans_in_json: true",
@@ -79,7 +79,8 @@ public final class CaseGenerator {
         List<Document> documents = new ArrayList<>();
         for (String collection : List.of("jobs", "members", "crews")) {
             for (int i = 0; i < 5; i++) {
-                var fields = new StringJoiner(",", "{", "}").add("'_id':" + pickOne("'d" + i + "'", String.valueOf(i)));
+                var fields = new StringJoiner(",", "{", "}")
+                        .add("'_id':" + chooseRandomly("'d" + i + "'", String.valueOf(i)));
                 List<String> optionalFields = List.of(
                         "'a':" + generateKey(),
                         "'b':" + generateKey(),
@@ -93,7 +94,7 @@ public final class CaseGenerator {
                         "'doc':{'k':%s,'n':{'k':%s},'n.k':%s,'list':%s}"
                                 .formatted(generateKey(), generateScalar(), generateScalar(), generateArray()),
                         "'stamp':"
-                                + pickOne(
+                                + chooseRandomly(
                                         "'2024-01-02 03:04:05.678Z'",
                                         "'1969-12-31T23:59:59.5'",
                                         "'2024-02-29'",
@@ -106,7 +107,7 @@ public final class CaseGenerator {
                                         "0",
                                         "null"),
                         "'uuid':'550f8400-e29b-41d4-A716-446655440000'",
-                        pickOne("'id':'own" + i + "'", "'_private':1"));
+                        chooseRandomly("'id':'own" + i + "'", "'_private':1"));
                 optionalFields.stream().filter(field -> random.nextInt(12) != 0).forEach(fields::add);
                 documents.add(new Document(collection, fields.toString().replace('\'', '"')));
             }
@@ -127,23 +128,23 @@ public final class CaseGenerator {
         // In edition 3, PowerSync loses the integers of a request array when it intersects them with a lookup.
         String list = edition == 3 ? generateArray().replaceAll("(?<!')1", "1.5") : generateArray();
         return "{'sub':%s,'k':%s,'list':%s,'parameters':{'k':%s}}"
-                .formatted(pickOne("'p'", "'p'", "'p'", "'P'", "'1'"), generateKey(), list, generateKey())
+                .formatted(chooseRandomly("'p'", "'p'", "'p'", "'P'", "'1'"), generateKey(), list, generateKey())
                 .replace('\'', '"');
     }
 
     private String generateArray() {
-        return Stream.generate(() -> pickOne("'p'", "'p'", "'P'", "'1'", "1", "2.5"))
+        return Stream.generate(() -> chooseRandomly("'p'", "'p'", "'P'", "'1'", "1", "2.5"))
                 .limit(random.nextInt(4))
                 .toList()
                 .toString();
     }
 
     private String generateKey() {
-        return pickOne("'p'", "'p'", "'p'", "'P'", "'1'", "1", "1", "true", "2.5", "null");
+        return chooseRandomly("'p'", "'p'", "'p'", "'P'", "'1'", "1", "1", "true", "2.5", "null");
     }
 
     private String generateScalar() {
-        return pickOne(
+        return chooseRandomly(
                 generateKey(),
                 generateKey(),
                 "0",
@@ -168,7 +169,7 @@ public final class CaseGenerator {
                 "{'k':null}");
     }
 
-    private String pickOne(String... options) {
+    private String chooseRandomly(String... options) {
         return options[random.nextInt(options.length)];
     }
 }

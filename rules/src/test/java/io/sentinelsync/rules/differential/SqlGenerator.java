@@ -21,7 +21,7 @@ final class SqlGenerator {
         String condition = generateCondition(
                 2,
                 () -> hasCommonTable && random.nextInt(6) == 0
-                        ? generateKey("") + pickOne(" IN shared", " IN (SELECT k FROM shared)")
+                        ? generateKey("") + chooseRandomly(" IN shared", " IN (SELECT k FROM shared)")
                         : generateStreamTerm("", edition == 3 ? 2 : 1));
         return generateSelect() + (random.nextInt(4) == 0 ? "" : " WHERE " + condition);
     }
@@ -31,7 +31,7 @@ final class SqlGenerator {
     }
 
     String generateParameterQuery(int parameterCount) {
-        Supplier<String> value = () -> pickOne(
+        Supplier<String> value = () -> chooseRandomly(
                 "request.user_id()",
                 "request.jwt() ->> 'k'",
                 "request.parameters() ->> 'k'",
@@ -45,25 +45,28 @@ final class SqlGenerator {
             case 0 -> generateRowExpression("", 2);
             case 1 -> gate.get();
             case 2 -> "request.user_id() IN tags";
-            case 3 -> generateKey("") + pickOne(" IN request.jwt() -> 'list'", " IN (request.parameters() ->> 'list')");
+            case 3 ->
+                generateKey("")
+                        + chooseRandomly(" IN request.jwt() -> 'list'", " IN (request.parameters() ->> 'list')");
             default -> generateKey("") + " = " + value.get();
         };
         return switch (random.nextInt(4)) {
-            case 0 -> generateParameterColumns(parameterCount, value) + " WHERE " + pickOne("true", gate.get());
+            case 0 -> generateParameterColumns(parameterCount, value) + " WHERE " + chooseRandomly("true", gate.get());
             case 1 ->
-                generateParameterColumns(parameterCount, () -> pickOne("j.value", value.get()))
+                generateParameterColumns(parameterCount, () -> chooseRandomly("j.value", value.get()))
                         + " FROM json_each(request.jwt() -> 'list') AS j"
-                        + pickOne("", " WHERE j.value != " + value.get());
+                        + chooseRandomly("", " WHERE j.value != " + value.get());
             default ->
-                generateParameterColumns(parameterCount, () -> pickOne("a", "b", "members.a", value.get()))
-                        + " FROM members WHERE " + term.get() + pickOne("", " AND " + generateRowExpression("", 1));
+                generateParameterColumns(parameterCount, () -> chooseRandomly("a", "b", "members.a", value.get()))
+                        + " FROM members WHERE " + term.get()
+                        + chooseRandomly("", " AND " + generateRowExpression("", 1));
         };
     }
 
     String generateDataQuery(int parameterCount) {
-        var condition = new StringBuilder(pickOne("true", generateRowExpression("", 2)));
+        var condition = new StringBuilder(chooseRandomly("true", generateRowExpression("", 2)));
         for (int i = 0; i < parameterCount; i++) {
-            String term = pickOne(
+            String term = chooseRandomly(
                     generateKey("") + " = bucket.p",
                     "(a = bucket.p OR bucket.p = b)",
                     "(bucket.p OR bucket.p = 'p')",
@@ -82,18 +85,18 @@ final class SqlGenerator {
     }
 
     private String generateSelect() {
-        String columns =
-                pickOne("*", "id", "x AS id", "_id AS id", "_id AS id, x, doc", "*, _id AS id", "_id AS id, y AS x, *")
-                        + ", " + generateRowExpression("", 3) + " AS " + pickOne("v", "v", "y");
+        String columns = chooseRandomly(
+                        "*", "id", "x AS id", "_id AS id", "_id AS id, x, doc", "*, _id AS id", "_id AS id, y AS x, *")
+                + ", " + generateRowExpression("", 3) + " AS " + chooseRandomly("v", "v", "y");
         if (edition != 2 && random.nextInt(8) == 0) {
             return "SELECT " + columns
                     + (edition == 3 ? ", t.table_suffix() AS s FROM \"jo%\" t" : ", _table_suffix AS s FROM \"jo%\"");
         }
-        return "SELECT " + columns + " FROM " + pickOne("jobs", "jobs", "app.jobs", "members AS people");
+        return "SELECT " + columns + " FROM " + chooseRandomly("jobs", "jobs", "app.jobs", "members AS people");
     }
 
     private String generateJoin() {
-        String join = pickOne(
+        String join = chooseRandomly(
                 "JOIN members m ON m.a = jobs.a WHERE ",
                 "JOIN (SELECT b, a FROM crews) q(k, n) ON q.k = jobs.a JOIN members m ON m.a = q.n WHERE ",
                 "INNER JOIN members m ON m.a = jobs.a AND jobs.b = m.b WHERE ",
@@ -106,8 +109,8 @@ final class SqlGenerator {
         boolean joinsTwoColumns = join.contains("= m.b WHERE") || join.contains("AND m.b");
         String condition = joinsTwoColumns
                 ? "m.x = auth.user_id()"
-                : generateCondition(1, () -> generateStreamTerm(pickOne("m.", "m.", "jobs."), 1));
-        return "SELECT jobs._id AS id, " + pickOne("jobs.*", "jobs.x") + " FROM jobs " + join + condition;
+                : generateCondition(1, () -> generateStreamTerm(chooseRandomly("m.", "m.", "jobs."), 1));
+        return "SELECT jobs._id AS id, " + chooseRandomly("jobs.*", "jobs.x") + " FROM jobs " + join + condition;
     }
 
     private String generateStreamTerm(String qualifier, int subqueryDepth) {
@@ -119,7 +122,7 @@ final class SqlGenerator {
             case 5 -> qualifier + "tags && " + generateRequestArray();
             case 6, 7 -> generateKey(qualifier) + " = " + generateRequestValue();
             default ->
-                pickOne(
+                chooseRandomly(
                                 generateKey(qualifier) + " IN ",
                                 qualifier + "a IN ",
                                 generateRequestValue() + " IN ",
@@ -137,14 +140,14 @@ final class SqlGenerator {
                             generateKey(""),
                             generateKey(""),
                             generateRequestValue(),
-                            pickOne("true", generateRowExpression("", 1)));
+                            chooseRandomly("true", generateRowExpression("", 1)));
         }
         String alias = random.nextBoolean() ? "s" + aliasCount++ : "";
         String qualifier = alias.isEmpty() ? "" : alias + ".";
         return "(SELECT %s FROM %s %s WHERE %s)"
                 .formatted(
                         generateKey(qualifier),
-                        pickOne("members", "crews"),
+                        chooseRandomly("members", "crews"),
                         alias,
                         generateCondition(1, () -> generateStreamTerm(qualifier, subqueryDepth)));
     }
@@ -153,18 +156,19 @@ final class SqlGenerator {
         if (depth == 0 || random.nextBoolean()) {
             return term.get();
         }
-        String condition =
-                generateCondition(depth - 1, term) + pickOne(" AND ", " OR ") + generateCondition(depth - 1, term);
+        String condition = generateCondition(depth - 1, term)
+                + chooseRandomly(" AND ", " OR ")
+                + generateCondition(depth - 1, term);
         return "(" + condition + ")";
     }
 
     private String generateKey(String qualifier) {
-        return pickOne("#a", "#b", "#a", "#b", "lower(#a)", "ifnull(#b, 1)", "#doc ->> 'k'", "CAST(#a AS text)")
+        return chooseRandomly("#a", "#b", "#a", "#b", "lower(#a)", "ifnull(#b, 1)", "#doc ->> 'k'", "CAST(#a AS text)")
                 .replace("#", qualifier);
     }
 
     private String generateRequestValue() {
-        return pickOne(
+        return chooseRandomly(
                 "auth.user_id()",
                 "auth.parameter('k')",
                 "connection.parameter('k')",
@@ -175,13 +179,14 @@ final class SqlGenerator {
     }
 
     private String generateRequestArray() {
-        return pickOne("auth.parameter('list')", "connection.parameters() -> 'list'", "subscription.parameter('list')");
+        return chooseRandomly(
+                "auth.parameter('list')", "connection.parameters() -> 'list'", "subscription.parameter('list')");
     }
 
     private String generateRowExpression(String qualifier, int depth) {
         return generateExpression(
                 depth,
-                () -> pickOne(
+                () -> chooseRandomly(
                                 "#x",
                                 "#y",
                                 "#x",
@@ -210,7 +215,7 @@ final class SqlGenerator {
     private String generateExpression(int depth, Supplier<String> input) {
         if (depth == 0 || random.nextInt(5) == 0) {
             return random.nextInt(4) == 0
-                    ? pickOne(
+                    ? chooseRandomly(
                             "0",
                             "1",
                             "2",
@@ -228,15 +233,18 @@ final class SqlGenerator {
                     : input.get();
         }
         String template = switch (random.nextInt(edition == 3 ? 7 : 5)) {
-            case 0 -> "(? " + pickOne("=", "!=", "<>", "<", "<=", ">", ">=") + " ?)";
-            case 1 -> "(? " + pickOne("+", "-", "*", "/", "||") + pickOne(" ?)", " ? * ?)", " ? || ?)", " ? - ?)");
+            case 0 -> "(? " + chooseRandomly("=", "!=", "<>", "<", "<=", ">", ">=") + " ?)";
+            case 1 ->
+                "(? " + chooseRandomly("+", "-", "*", "/", "||")
+                        + chooseRandomly(" ?)", " ? * ?)", " ? || ?)", " ? - ?)");
             case 2 ->
-                pickOne("(? AND ?)", "(? OR ? AND ?)", "(NOT ?)", "(NOT ? = ?)", "(? IS NULL)", "(? IS NOT NULL)");
+                chooseRandomly(
+                        "(? AND ?)", "(? OR ? AND ?)", "(NOT ?)", "(NOT ? = ?)", "(? IS NULL)", "(? IS NOT NULL)");
             case 3 ->
-                pickOne("CAST(? AS type)", "(?::type)")
-                        .replace("type", pickOne("text", "integer", "real", "numeric", "blob"));
+                chooseRandomly("CAST(? AS type)", "(?::type)")
+                        .replace("type", chooseRandomly("text", "integer", "real", "numeric", "blob"));
             case 4 ->
-                pickOne(
+                chooseRandomly(
                         "upper(?)",
                         "lower(?)",
                         "length(?)",
@@ -249,9 +257,9 @@ final class SqlGenerator {
                         "iif(?, ?, ?)",
                         "substring(?, ?)",
                         "substring(?, ?, ? + 0)");
-            case 5 -> "(? " + pickOne("%", "&", "|", "<<", ">>") + " ?)";
+            case 5 -> "(? " + chooseRandomly("%", "&", "|", "<<", ">>") + " ?)";
             default ->
-                pickOne(
+                chooseRandomly(
                         "(? BETWEEN ? AND ?)",
                         "(? NOT BETWEEN ? AND ?)",
                         "(? IS TRUE)",
@@ -269,7 +277,7 @@ final class SqlGenerator {
         return sql.toString();
     }
 
-    private String pickOne(String... options) {
+    private String chooseRandomly(String... options) {
         return options[random.nextInt(options.length)];
     }
 }

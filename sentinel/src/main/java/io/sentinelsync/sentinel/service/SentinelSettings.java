@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 public record SentinelSettings(
         int maxBumpsPerSecond, int maxStampsPerBump, Duration heartbeatInterval, Duration heartbeatTimeout) {
-    /** Spaces bumps further apart than the limit requires, because delays bunch them on their way to the source. */
+    /** Spaces bumps further apart than the limit requires, because network jitter shortens some intervals at the source. */
     private static final Duration PACING_WINDOW = Duration.ofMillis(1080);
 
     public SentinelSettings {

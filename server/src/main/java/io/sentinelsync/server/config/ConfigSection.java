@@ -28,7 +28,7 @@ import org.apache.commons.text.StringSubstitutor;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
-/** One YAML mapping. It records which keys were asked for, so that every other key can be reported as unknown. */
+/** One YAML mapping. It records which keys were read, so that every other key can be reported as unknown. */
 final class ConfigSection {
     private static final int MAX_TYPO_DISTANCE = 2;
 
@@ -132,7 +132,7 @@ final class ConfigSection {
         }
     }
 
-    /** Refuses a key of this mapping that nobody asked for. */
+    /** Refuses a key of this mapping that is not in {@code knownKeys}. */
     void checkOwnKeys() {
         listUnknownKeys().findFirst().ifPresent(key -> {
             throw createUnknownKeyError(key);

@@ -143,7 +143,7 @@ public record NodeConfig(
                 founders.isEmpty() ? List.of(new Member(nodeId, address)) : founders,
                 ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT,
                 ClusterSettings.DEFAULT_SETTLE_TIME);
-        return cluster.overrideDefaults(defaults, "nodeId", "dataDirectory", "zone", "roles", "initialNodes");
+        return cluster.overrideDefaults(defaults, "nodeId", "dataDirectory", "zone", "roles", "founders");
     }
 
     private static RpcSettings readRpc(ConfigSection cluster) {

@@ -9,7 +9,7 @@ import io.sentinelsync.storage.StorageStatus;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Turns status values into the sentences that the command line and the dashboard show. */
+/** Converts status values to the problem descriptions that the command line and the dashboard show. */
 final class Diagnosis {
 
     private Diagnosis() {}

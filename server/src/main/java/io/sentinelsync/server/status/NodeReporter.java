@@ -31,7 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers other nodes' questions about this one, and keeps its recent load. */
+/** Serves this node's status RPCs and records its recent load. */
 public final class NodeReporter implements AutoCloseable {
     record LoadHistory(List<LoadSample> samples) {}
 

@@ -52,18 +52,18 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     private final StreamId streamId;
     private final SyncRules rules;
     private final DocumentEvaluator evaluator;
-    private final RowLedger ledger;
+    private final RowMatcher matcher;
     private final ExecutorService feedExecutor =
             Executors.newSingleThreadExecutor(DaemonThreads.createFactory("verify-feed"));
     private final PartitionFeed feed;
     private volatile StreamHead followedHead;
     private volatile @Nullable ServiceException feedFailure;
 
-    SourceComparison(Source source, Feeds feeds, StreamId streamId, SyncRules rules, RowLedger ledger) {
+    SourceComparison(Source source, Feeds feeds, StreamId streamId, SyncRules rules, RowMatcher matcher) {
         this.source = source;
         this.streamId = streamId;
         this.rules = rules;
-        this.ledger = ledger;
+        this.matcher = matcher;
         Supplier<SentinelEpoch> unusedEpoch = () -> {
             throw new IllegalStateException("Only change events need the sentinel epoch");
         };
@@ -80,7 +80,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         feed = feeds.subscribePartitions(streamId, partitions, followedHead.position(), this);
     }
 
-    /** Adds the rows of every source document to the ledger, and passes each chunk's document count to {@code onProgress}. */
+    /** Adds the rows of every source document to the matcher, and passes each chunk's document count to {@code onProgress}. */
     void scanSource(IntConsumer onProgress) throws InterruptedException {
         long checkpointId = awaitFreshCheckpoint();
         CollectionFilter filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes());
@@ -106,7 +106,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     /** Call after both scans. Describes each difference, and returns the number of rows that were excluded. */
     long compareRows(Consumer<String> onDifference) throws InterruptedException {
         awaitFreshCheckpoint();
-        return ledger.compareRows(onDifference);
+        return matcher.compareRows(onDifference);
     }
 
     @Override
@@ -114,7 +114,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         return CompletableFuture.runAsync(
                 () -> {
                     merged.operations()
-                            .forEach(operation -> ledger.addChangedRow(operation.bucket(), operation.rowKey()));
+                            .forEach(operation -> matcher.addChangedRow(operation.bucket(), operation.rowKey()));
                     followedHead = merged.head();
                 },
                 feedExecutor);
@@ -144,7 +144,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         EvaluatedChunk evaluated = evaluator.evaluateChunk(collection, chunk);
         for (int index = 0; index < chunk.documents().size(); index++) {
             for (Row row : evaluated.documents().get(index).rows()) {
-                ledger.addExpectedRow(
+                matcher.addExpectedRow(
                         row.bucket(),
                         row.rowKey(),
                         row.data().computeHash(),

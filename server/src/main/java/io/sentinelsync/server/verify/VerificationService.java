@@ -114,13 +114,13 @@ public final class VerificationService implements AutoCloseable {
 
     private void compareWithSource(StreamRecord stream, Findings findings) throws InterruptedException {
         SyncRules rules = SyncRules.compile(stream.checkBucketFormat().rulesText(), stream.ruleSet(), database);
-        try (var ledger = new RowLedger(resources, scratchDirectory);
-                var comparison = new SourceComparison(source, feeds, stream.id(), rules, ledger)) {
+        try (var matcher = new RowMatcher(resources, scratchDirectory);
+                var comparison = new SourceComparison(source, feeds, stream.id(), rules, matcher)) {
             comparison.scanSource(findings::addSourceDocuments);
             compareReplicas(
                     stream.id(),
                     findings,
-                    row -> ledger.addStoredRow(row.bucket(), row.key().encode(), row.dataHash()));
+                    row -> matcher.addStoredRow(row.bucket(), row.key().encode(), row.dataHash()));
             findings.addChangedRows(comparison.compareRows(findings::addDifference));
         }
     }

@@ -44,7 +44,7 @@ class NodeConfigTest {
 
         assertThat(config.admin().token()).isEqualTo(SECRET);
         assertThat(config.source().uri()).isEqualTo("mongodb://localhost");
-        assertThat(config.cluster().initialNodes())
+        assertThat(config.cluster().founders())
                 .containsExactly(new Member(new NodeId("a"), new Address("127.0.0.1", 7002)));
         assertThat(config.toString()).doesNotContain(SECRET, "mongodb://");
     }

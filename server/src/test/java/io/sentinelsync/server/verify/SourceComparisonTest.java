@@ -57,11 +57,11 @@ class SourceComparisonTest {
         chunks.add(createChunk(100, "equal=1", "stale=2", "missing=1", "racing=2"));
         List<String> differences = new ArrayList<>();
         try (var resources = new RocksResources(16 << 20);
-                var ledger = new RowLedger(resources, directory.resolve("ledger"));
-                var comparison = new SourceComparison(createSource(), createFeeds(), new StreamId(1), RULES, ledger)) {
+                var matcher = new RowMatcher(resources, directory.resolve("matcher"));
+                var comparison = new SourceComparison(createSource(), createFeeds(), new StreamId(1), RULES, matcher)) {
             comparison.scanSource(documentCount -> {});
             createPuts("equal=1", "stale=1", "surplus=1", "racing=1")
-                    .forEach(put -> ledger.addStoredRow(
+                    .forEach(put -> matcher.addStoredRow(
                             put.bucket(), put.rowKey(), put.data().computeHash()));
             // The source scan saw this write, but it reaches the log only after both scans.
             pendingOperations.addAll(createPuts("racing=2"));

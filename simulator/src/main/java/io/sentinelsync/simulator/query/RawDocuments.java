@@ -158,7 +158,7 @@ public final class RawDocuments {
     /** Returns {@code document} if it is small enough to be stored. */
     public static Bytes checkSize(Bytes document) {
         if (document.length() > MAX_DOCUMENT_BYTES) {
-            throw ServerCode.B_S_O_N_OBJECT_TOO_LARGE.createError(
+            throw ServerCode.BSON_OBJECT_TOO_LARGE.createError(
                     "The document has %d bytes; the limit is %d.", document.length(), MAX_DOCUMENT_BYTES);
         }
         return document;

@@ -17,7 +17,7 @@ public enum ServerCode {
     CONFLICTING_UPDATE_OPERATORS(40),
     CURSOR_NOT_FOUND(43),
     NAMESPACE_EXISTS(48),
-    MAX_TIME_M_S_EXPIRED(50),
+    MAX_TIME_MS_EXPIRED(50, "MaxTimeMSExpired"),
     COMMAND_NOT_FOUND(59),
     IMMUTABLE_FIELD(66),
     INVALID_OPTIONS(72),
@@ -29,14 +29,21 @@ public enum ServerCode {
     QUERY_PLAN_KILLED(175),
     EXCEEDED_TIME_LIMIT(262),
     CHANGE_STREAM_FATAL_ERROR(280),
-    B_S_O_N_OBJECT_TOO_LARGE(10334),
+    BSON_OBJECT_TOO_LARGE(10334, "BSONObjectTooLarge"),
     DUPLICATE_KEY(11000),
     LOCATION40647(40647);
 
     private final int number;
+    private final String codeName;
 
     ServerCode(int number) {
         this.number = number;
+        this.codeName = CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, name());
+    }
+
+    ServerCode(int number, String codeName) {
+        this.number = number;
+        this.codeName = codeName;
     }
 
     public int getNumber() {
@@ -47,7 +54,7 @@ public enum ServerCode {
     static String formatName(int number) {
         return Arrays.stream(values())
                 .filter(code -> code.number == number)
-                .map(code -> CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, code.name()))
+                .map(code -> code.codeName)
                 .findFirst()
                 .orElse("Location" + number);
     }

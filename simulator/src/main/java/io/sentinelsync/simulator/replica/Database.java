@@ -80,7 +80,7 @@ final class Database {
                 ranges -> transaction.readPage(collection.id(), ranges),
                 sizeBytes -> {
                     if (examinedCount.incrementAndGet() > MAX_EXAMINED_DOCUMENTS) {
-                        throw ServerCode.MAX_TIME_M_S_EXPIRED.createError(
+                        throw ServerCode.MAX_TIME_MS_EXPIRED.createError(
                                 "The write examines more than %d documents of %s. Filter by _id, owner or region.",
                                 MAX_EXAMINED_DOCUMENTS, namespace);
                     }

@@ -166,7 +166,7 @@ final class CollectionReader {
             batchStartNanos = System.nanoTime();
         } else if (examinedCount % DOCUMENTS_PER_TIME_CHECK == 0
                 && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - batchStartNanos) > timeLimitMillis) {
-            throw ServerCode.MAX_TIME_M_S_EXPIRED.createError(
+            throw ServerCode.MAX_TIME_MS_EXPIRED.createError(
                     "The scan of %s exceeded maxTimeMS=%d.", namespace, timeLimitMillis);
         }
     }

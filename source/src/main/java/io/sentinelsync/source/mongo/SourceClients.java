@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The driver clients of one source. The driver fixes the read timeout per client, so each {@link TimeoutLevel} has its
- * own, created on first use. Writes have another: a connection error makes its client forget the server, and a failed
+ * own, created on first use. Writes have another: a connection error makes its client mark the server as unknown, and a failed
  * bump must not interrupt the cursors there.
  */
 final class SourceClients implements AutoCloseable {

@@ -1,4 +1,4 @@
-package io.sentinelsync.cli.rules;
+package io.sentinelsync.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -9,18 +9,18 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Reads the text files of the rules commands. */
-final class InputFiles {
+/** Reads the text files that commands take as arguments. */
+public final class InputFiles {
     private static final int MAX_BYTES = 64 << 20;
 
     private InputFiles() {}
 
-    static SyncRules compileRules(Path file, String database) throws IOException {
+    public static SyncRules compileRules(Path file, String database) throws IOException {
         return SyncRules.compile(readText(file), file.toString(), database);
     }
 
     /** Returns the content without a byte order mark. */
-    static String readText(Path file) throws IOException {
+    public static String readText(Path file) throws IOException {
         checkArgument(Files.size(file) <= MAX_BYTES, "%s exceeds the size limit of %s bytes.", file, MAX_BYTES);
         try {
             return CharMatcher.is('\uFEFF').trimLeadingFrom(Files.readString(file));

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Matches the rows that the source yields with the stored rows, in a temporary database, so that memory does not grow
  * with their number. Thread-safe.
  */
-final class RowLedger implements AutoCloseable {
+final class RowMatcher implements AutoCloseable {
     /** A key is the row's identity followed by one of these, so the records of a row are adjacent. */
     private static final int CHANGED_TAG = 0;
 
@@ -34,7 +34,7 @@ final class RowLedger implements AutoCloseable {
     private final RocksStore database;
 
     /** Deletes what a crashed verification left in {@code directory}. */
-    RowLedger(RocksResources resources, Path directory) {
+    RowMatcher(RocksResources resources, Path directory) {
         this.directory = directory;
         RocksStore.deleteDirectory(directory);
         database = RocksStore.open(resources, directory, List.of());

@@ -1,0 +1,2 @@
+/** The {@code bench} command and its options. */
+package io.sentinelsync.bench.command;

@@ -1,0 +1,2 @@
+/** The tablets, documents, streams and sync rules that a workload defines. */
+package io.sentinelsync.bench.fleet;

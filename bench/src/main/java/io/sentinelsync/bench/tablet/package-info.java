@@ -1,0 +1,2 @@
+/** Simulated tablets: the client protocol and a model of the network link. */
+package io.sentinelsync.bench.tablet;

@@ -1,0 +1,2 @@
+/** Parses, validates and scales workload files. */
+package io.sentinelsync.bench.workload;

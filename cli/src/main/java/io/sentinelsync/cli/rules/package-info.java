@@ -1,0 +1,2 @@
+/** The {@code rules} subcommands. */
+package io.sentinelsync.cli.rules;

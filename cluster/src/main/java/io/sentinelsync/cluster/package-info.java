@@ -1,0 +1,2 @@
+/** Membership, failure detection and events. Services use this module through {@link io.sentinelsync.cluster.ClusterContext}. */
+package io.sentinelsync.cluster;

@@ -1,0 +1,2 @@
+/** Verifies tablets' JWTs. */
+package io.sentinelsync.gateway.auth;

@@ -1,0 +1,2 @@
+/** Parses requests and encodes the lines of the client protocol. */
+package io.sentinelsync.gateway.protocol;

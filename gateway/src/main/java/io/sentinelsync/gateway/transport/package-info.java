@@ -1,0 +1,2 @@
+/** Tablets' HTTP and RSocket connections. */
+package io.sentinelsync.gateway.transport;

@@ -1,0 +1,2 @@
+/** Reads raw BSON documents as SQL values and JSON. */
+package io.sentinelsync.rules.bson;

@@ -1,0 +1,2 @@
+/** The intermediate representation of rules, the same for all dialects. */
+package io.sentinelsync.rules.plan;

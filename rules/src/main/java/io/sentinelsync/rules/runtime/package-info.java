@@ -1,0 +1,2 @@
+/** Evaluates a plan on documents and on requests. */
+package io.sentinelsync.rules.runtime;

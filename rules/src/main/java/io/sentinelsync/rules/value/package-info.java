@@ -1,0 +1,2 @@
+/** SQL values and functions. */
+package io.sentinelsync.rules.value;

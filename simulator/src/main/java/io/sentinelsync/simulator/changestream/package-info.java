@@ -1,0 +1,2 @@
+/** Change cursors and their resume tokens. */
+package io.sentinelsync.simulator.changestream;

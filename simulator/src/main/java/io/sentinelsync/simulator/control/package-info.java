@@ -1,0 +1,2 @@
+/** The HTTP API for faults, counters and the commit order. */
+package io.sentinelsync.simulator.control;

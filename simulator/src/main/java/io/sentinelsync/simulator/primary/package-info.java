@@ -1,0 +1,2 @@
+/** A router's access to the primary. */
+package io.sentinelsync.simulator.primary;

@@ -1,0 +1,2 @@
+/** Filters, projections, updates and aggregation stages. */
+package io.sentinelsync.simulator.query;

@@ -1,0 +1,2 @@
+/** The voters' replicated state: documents, the change log and faults. */
+package io.sentinelsync.simulator.replica;

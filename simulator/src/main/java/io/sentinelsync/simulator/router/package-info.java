@@ -1,0 +1,2 @@
+/** Executes drivers' commands on any node. */
+package io.sentinelsync.simulator.router;

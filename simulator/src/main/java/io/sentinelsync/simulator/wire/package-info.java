@@ -1,0 +1,2 @@
+/** The MongoDB wire protocol. */
+package io.sentinelsync.simulator.wire;

@@ -1,0 +1,2 @@
+/** Routes gateways' reads to replicas. */
+package io.sentinelsync.storage.client;

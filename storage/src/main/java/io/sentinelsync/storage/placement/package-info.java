@@ -1,0 +1,2 @@
+/** Assigns partitions to storage nodes. */
+package io.sentinelsync.storage.placement;

@@ -1,0 +1,2 @@
+/** The RPC methods of a storage node. */
+package io.sentinelsync.storage.protocol;
