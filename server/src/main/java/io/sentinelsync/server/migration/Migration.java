@@ -60,6 +60,10 @@ public record Migration(
         return new Migration(permille, retires, false, pace, queued);
     }
 
+    boolean promotesCandidate() {
+        return retiresUnused && targetPermille > 0 && !paused;
+    }
+
     Migration withPaused(boolean isPaused) {
         return new Migration(targetPermille, retiresUnused, isPaused, pace, queued);
     }

@@ -4,7 +4,6 @@ import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
-import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
@@ -18,7 +17,6 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.migration.MigrationPlanner.StreamHealth;
 import io.sentinelsync.source.SentinelStore;
-import io.sentinelsync.storage.LostStream;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -117,14 +115,13 @@ public final class MigrationController implements AutoCloseable {
 
     private StreamHealth observeStream(StreamRecord stream, boolean isMigrating) {
         MetadataSnapshot metadata = context.getMetadata().getSnapshot();
-        boolean isLogLost = metadata.get(StreamPlacement.TABLE.getKey(stream.id()))
-                .map(StreamPlacement::logLost)
-                .orElse(false);
-        boolean isLost =
-                isLogLost || metadata.get(LostStream.TABLE.getKey(stream.id())).isPresent();
+        StreamLoss loss = StreamLoss.readFrom(metadata, stream.id());
+        boolean isLost = loss != StreamLoss.NONE;
         if (stream.sealRequested()) {
             return new StreamHealth(
-                    false, isLost, isLogLost ? readSentinelCheckpointId(metadata) : readFinalCheckpointId(stream.id()));
+                    false,
+                    isLost,
+                    loss == StreamLoss.LOG ? readSentinelCheckpointId(metadata) : readFinalCheckpointId(stream.id()));
         }
         return new StreamHealth(isMigrating && !isLost && isCurrent(stream.id()), isLost, OptionalLong.empty());
     }

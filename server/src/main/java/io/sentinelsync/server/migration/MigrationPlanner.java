@@ -83,7 +83,7 @@ final class MigrationPlanner {
     /** A loss never promotes rules that the operator holds back: that migration is aborted and the active rules stay. */
     private Migration redirectAfterLoss(Candidate candidate, boolean isCandidateLost) {
         Migration migration = candidate.migration();
-        boolean promotes = migration.retiresUnused() && migration.targetPermille() > 0 && !migration.paused();
+        boolean promotes = migration.promotesCandidate();
         if (promotes && !isCandidateLost) {
             return migration.withPace(REBUILD_PACE);
         }

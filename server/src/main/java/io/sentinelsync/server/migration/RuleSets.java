@@ -101,8 +101,18 @@ public final class RuleSets {
                         throw createConflict(
                                 name, "has no migration that can still change. Remedy: deploy the rules to serve.");
                     }
-                    state.withCandidate(candidate.withMigration(command.applyTo(candidate.migration())))
-                            .writeTo(snapshot, changes);
+                    Migration next = command.applyTo(candidate.migration());
+                    boolean isRebuild =
+                            StreamLoss.readFrom(snapshot, state.active().id()) != StreamLoss.NONE
+                                    && candidate.stream()
+                                            .rulesText()
+                                            .equals(state.active().rulesText());
+                    if (isRebuild && !next.promotesCandidate()) {
+                        throw createConflict(
+                                name,
+                                "is being rebuilt after a loss, and this action would restart the scan. Remedy: wait, or deploy other rules.");
+                    }
+                    state.withCandidate(candidate.withMigration(next)).writeTo(snapshot, changes);
                 })
                 .join();
         eventLog.recordEvent(
