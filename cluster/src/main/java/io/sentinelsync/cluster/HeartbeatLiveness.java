@@ -61,7 +61,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         rpc.register(HEARTBEAT, heartbeat -> {
             long clusterId = metadata.getClusterId();
             if (clusterId == 0) {
-                // This is how a founder with an empty disk learns that its cluster exists.
+                // A founder with an empty disk detects here that its cluster exists.
                 metadata.addContact(Address.parse(heartbeat.senderAddress()));
             } else if (clusterId != heartbeat.clusterId() && heartbeat.fromCoordinator() && peers.isEmpty()) {
                 onFatalError.accept(new ServiceException(ClusterError.CLUSTER_MISMATCH, """

@@ -115,14 +115,14 @@ public final class GatewayService implements AutoCloseable {
                 settings.limits());
         isolationDetector = new IsolationDetector(cluster.getMetadata()::readLatest);
         var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
-        // A tablet that connected before this would be told that its rule set does not exist.
+        // A tablet that connected before this would receive RULE_SET_NOT_FOUND.
         applyMetadata(cluster.getMetadata().getSnapshot());
         serverChannel = Transports.bindServer(threads.eventLoops, settings.listen(), initializer::initializeChannel);
         address = new Address(settings.listen().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
 
         subscription = cluster.getMetadata().subscribe(this::applyMetadata);
         ticker = PeriodicTasks.scheduleTask(
-                threads.eventLoops, this::tick, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);
+                threads.eventLoops, this::onTimer, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);
         registerGauge("ready", statistics -> statistics.ready() ? 1 : 0);
         registerGauge("connections", GatewayStatistics::connectionCount);
         registerGauge("pending.requests", GatewayStatistics::pendingRequestCount);
@@ -248,8 +248,8 @@ public final class GatewayService implements AutoCloseable {
                 GatewayThreads.createExecutor(loop, true));
     }
 
-    private void tick() {
-        hubs.values().forEach(RuleSetHub::tick);
+    private void onTimer() {
+        hubs.values().forEach(RuleSetHub::onTimer);
         transport.tokenVerifier().refreshKeysIfDue();
         if (environment.sendBudget().isExhausted()) {
             transport.connections().closeStalledStreams();

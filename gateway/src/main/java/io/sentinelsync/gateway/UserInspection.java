@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What one node knows about a user. Both lists are empty if the user has nothing open there. */
+/** A user's connections and pending checkpoint requests on one node. */
 public record UserInspection(NodeId node, List<Connection> connections, List<PendingRequest> pendingRequests) {
     UserInspection mergeWith(UserInspection other) {
         return new UserInspection(
@@ -23,7 +23,7 @@ public record UserInspection(NodeId node, List<Connection> connections, List<Pen
      * @param checkpointId the last completed checkpoint, or 0
      * @param checkpointAgeMillis the time since that checkpoint, or since the connect. An unaffected tablet is sent no
      *     checkpoints, so a high age in the state {@code current} is normal
-     * @param streamCheckpointId the stream's last checkpoint as this node knows it
+     * @param streamCheckpointId the stream's last checkpoint that this node has received
      */
     public record Connection(
             String ruleSet,

@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a member does while it leads: it keeps a {@link StreamLeader} running, tells it about metadata, other streams and
+ * One term of leadership: it keeps a {@link StreamLeader} running, notifies it of metadata, other streams and
  * the disk, and hands over when the source is unreachable. Only {@link #getHealth} may be called outside the stream's
  * executor.
  */

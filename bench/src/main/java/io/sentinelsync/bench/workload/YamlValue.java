@@ -255,7 +255,7 @@ final class YamlValue {
         return createError("expected %s, found \"%s\"".formatted(expected, asText()));
     }
 
-    /** Throws if this value or a descendant has a field that no parser asked for. */
+    /** Throws if this value or a descendant has a field that no parser has read. */
     void rejectUnknownFields() {
         if (entries != null) {
             entries.forEach((key, value) -> {

@@ -8,6 +8,6 @@ public enum FeedError implements ErrorCode {
     FEED_PURGED,
     /** The position's hash is not in the member's log. */
     FEED_DIVERGED,
-    /** The node is not a member, or does not know the subscription. */
+    /** The node is not a member, or has no such subscription. */
     FEED_UNAVAILABLE
 }

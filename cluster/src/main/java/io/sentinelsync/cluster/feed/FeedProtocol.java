@@ -50,7 +50,7 @@ final class FeedProtocol {
     record MemberRole(boolean knowsLeader, boolean isLeader) {
         static final MemberRole ISOLATED = new MemberRole(false, false);
 
-        /** A leader learns of a commit first; a member that knows no leader learns nothing. */
+        /** The leader applies an entry first; a member without a known leader receives no entries. */
         boolean isBetterThan(MemberRole other) {
             return (isLeader && !other.isLeader) || (knowsLeader && !other.knowsLeader);
         }

@@ -14,7 +14,7 @@ public interface FeedSource {
     /** Returns the head after the last applied entry. */
     StreamHead getHead();
 
-    /** Returns the leader that this member currently knows, which can be itself. */
+    /** Returns this member's current leader, which can be itself. */
     Optional<NodeId> getLeader();
 
     /**

@@ -16,7 +16,7 @@ public interface Feeds {
     PartitionFeed subscribePartitions(
             StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener);
 
-    /** Tells the members that this node no longer needs the entries through {@code index}. The last report is repeated. */
+    /** Reports to the members that this node no longer needs the entries through {@code index}. The last report is repeated. */
     void reportFlushedIndex(StreamId streamId, long index);
 
     /** Opens a feed with no buckets. {@code executor} must be serial; it runs every call of {@code listener}. */

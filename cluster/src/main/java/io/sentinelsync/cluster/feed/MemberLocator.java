@@ -12,7 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Finds the reachable member of a stream that learns of commits first. */
+/** Finds the reachable member of a stream that applies entries first. */
 final class MemberLocator {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 

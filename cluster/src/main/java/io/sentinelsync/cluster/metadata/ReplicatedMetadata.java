@@ -68,7 +68,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         host.addWitness(
                 groupId -> groupId == MetadataPlacement.GROUP_ID ? getSnapshot().getVersion() : 0);
         Iterables.concat(founders, listVoters()).forEach(member -> client.addCandidate(member.address()));
-        // A node with a copy knows that the cluster exists, so it never founds one.
+        // A local copy proves that the cluster exists, so this node must not found one.
         if (copy.clusterId() != 0) {
             followPlacement(copy.snapshot());
         } else if (founders.stream().anyMatch(member -> member.id().equals(nodeId))) {

@@ -15,7 +15,7 @@ import java.util.List;
  * @param members every node that must keep the log open, joining and leaving ones included
  * @param foundingMembers the initial voters; emptied once the group has had a leader
  * @param leavingMembers the members that are dropped once the group has committed a configuration without them
- * @param logLost the group has lost its log or its majority for good, so the stream must be rebuilt under a new ID
+ * @param logLost the group has permanently lost its log or its majority, so the stream must be rebuilt under a new ID
  */
 public record StreamPlacement(
         StreamId streamId,

@@ -128,7 +128,7 @@ final class PlacementPlanner {
         return placements;
     }
 
-    /** Gives up on a group once the operator has removed so many unreachable members that it has no majority. */
+    /** Treats a group as lost once the operator has removed so many unreachable members that it has no majority. */
     private StreamPlacement detectLostQuorum(StreamPlacement placement) {
         long removedCount = nodes.values().stream()
                 .filter(node ->

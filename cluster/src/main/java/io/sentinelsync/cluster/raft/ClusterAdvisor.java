@@ -3,7 +3,7 @@ package io.sentinelsync.cluster.raft;
 import io.sentinelsync.core.NodeId;
 import java.util.List;
 
-/** What the logs can learn from the rest of the cluster. Methods must not block. */
+/** The cluster state that Raft logs read. Methods must not block. */
 public interface ClusterAdvisor {
     ClusterAdvisor NONE = new ClusterAdvisor() {};
 

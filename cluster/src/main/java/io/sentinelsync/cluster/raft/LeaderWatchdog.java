@@ -8,7 +8,7 @@ package io.sentinelsync.cluster.raft;
 final class LeaderWatchdog {
     enum Action {
         NONE,
-        /** The leader hears from no majority, although its heartbeats may still arrive. */
+        /** The leader receives no responses from a majority, although its heartbeats may still arrive. */
         STEP_DOWN,
         /** The leader's disk is persistently behind its followers', or no other node can call it. */
         HAND_OVER

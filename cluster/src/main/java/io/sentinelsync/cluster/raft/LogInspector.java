@@ -81,7 +81,7 @@ final class LogInspector {
     }
 
     private Summary readSummary(LogStateMachine stateMachine) throws IOException {
-        directory.readConfiguration().ifPresent(this::noteConfiguration);
+        directory.readConfiguration().ifPresent(this::recordConfiguration);
         LogDirectory.Manifest manifest = directory.loadManifest();
         NavigableMap<Long, Path> segments = directory.listSegments();
         lastEntry = manifest.snapshotEntry();
@@ -115,7 +115,12 @@ final class LogInspector {
         if (segment != null) {
             CorruptionPolicy policy = isLast ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION;
             LogSegment.readSegmentFile(
-                    file.toFile(), segment.getStartEnd(), RatisSettings.MAX_RECORD_SIZE, policy, null, this::noteEntry);
+                    file.toFile(),
+                    segment.getStartEnd(),
+                    RatisSettings.MAX_RECORD_SIZE,
+                    policy,
+                    null,
+                    this::recordEntry);
         }
         if (!isLast) {
             return;
@@ -132,12 +137,12 @@ final class LogInspector {
         Files.move(file, file.resolveSibling("log_inprogress_" + startIndex), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private void noteEntry(LogEntryProto entry) {
+    private void recordEntry(LogEntryProto entry) {
         int size = entry.getSerializedSize();
         validSegmentBytes += CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
         lastEntry = new EntryId(entry.getTerm(), entry.getIndex());
         if (entry.hasConfigurationEntry()) {
-            noteConfiguration(entry);
+            recordConfiguration(entry);
             return;
         }
         hasData = true;
@@ -146,7 +151,7 @@ final class LogInspector {
         }
     }
 
-    private void noteConfiguration(LogEntryProto entry) {
+    private void recordConfiguration(LogEntryProto entry) {
         voters = RatisPeers.toMembers(LogProtoUtils.toRaftConfiguration(entry).getAllPeers());
     }
 }

@@ -4,7 +4,7 @@ import io.sentinelsync.core.NodeId;
 import java.util.List;
 
 /**
- * What a member tells a restarting member about its log.
+ * The state of a member's log, as reported to a restarting member.
  *
  * @param recovered it has passed the restart rule in this process and caught up, so its disk is not old
  * @param intact its log is not empty and, if it once started empty, it has caught up since

@@ -69,7 +69,7 @@ final class PipelinedAppender extends LogAppenderBase {
     private volatile boolean followerCanLead;
     private volatile boolean syncFast;
     private volatile boolean followerReachesLeader = true;
-    private volatile long lastTroubleNanos = System.nanoTime();
+    private volatile long lastFailureNanos = System.nanoTime();
     private volatile long purgeHoldEndNanos = System.nanoTime();
     private volatile Mode mode;
 
@@ -125,7 +125,7 @@ final class PipelinedAppender extends LogAppenderBase {
 
     /** Returns whether the follower has had no restart, failure or slow reply for several seconds. */
     boolean isStable() {
-        return System.nanoTime() - lastTroubleNanos > STABILITY_NANOS;
+        return System.nanoTime() - lastFailureNanos > STABILITY_NANOS;
     }
 
     /** Returns whether the follower receives a snapshot or replays the entries after one. */
@@ -361,7 +361,7 @@ final class PipelinedAppender extends LogAppenderBase {
         long nowNanos = System.nanoTime();
         followerCanLead = reply != null && reply.canLead();
         if (!followerCanLead || nowNanos - sentNanos > SLOW_REPLY_NANOS) {
-            lastTroubleNanos = nowNanos;
+            lastFailureNanos = nowNanos;
         }
         if (reply == null) {
             return null;

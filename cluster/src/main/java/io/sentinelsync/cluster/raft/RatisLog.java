@@ -62,7 +62,8 @@ final class RatisLog implements ReplicatedLog {
         receiver = new SnapshotReceiver(group.getDirectory());
         contacts.addAll(members);
         probe = new RecoveryProbe(group.getHost(), group.getGroupId(), lifecycle.createReport(false), contacts);
-        // A wiped founder or a sole voter would otherwise start without hearing from members that it does not know.
+        // A wiped founder or a sole voter would otherwise start before members outside its configuration can contact
+        // it.
         boolean mayStartAlone =
                 contacts.size() == 1 || (founding && lifecycle.getSummary().isEmpty());
         boolean awaitsContact = mayStartAlone && !group.getHost().advisor().isNewGroup(group.getGroupId());
@@ -227,7 +228,7 @@ final class RatisLog implements ReplicatedLog {
     }
 
     CompletableFuture<MemberReport> handleProbe(RaftProtocol.ProbeRequest request) {
-        noteContact(request.sender());
+        recordContact(request.sender());
         CompletableFuture<Boolean> barrier = request.requestBarrier() && isLeader()
                 ? commitBarrier()
                         .handle((index, failure) -> failure == null)
@@ -365,11 +366,11 @@ final class RatisLog implements ReplicatedLog {
                     RaftError.LOG_LINEAGE_MISMATCH,
                     "The message %s is not for %s with lineage=%d.".formatted(header, group, lineage));
         }
-        noteContact(header.sender());
+        recordContact(header.sender());
         return getRunningMember();
     }
 
-    private void noteContact(Member sender) {
+    private void recordContact(Member sender) {
         if (recovering) {
             contacts.add(sender);
         }

@@ -68,7 +68,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         return appliedIndex;
     }
 
-    /** Returns whether the state machine has been told that it leads in the current term. */
+    /** Returns whether the state machine has received {@code onLeaderReady} in the current term. */
     boolean isLeading() {
         long term = announcedTerm;
         return term != NOT_LEADING && term == findLeadingTerm();

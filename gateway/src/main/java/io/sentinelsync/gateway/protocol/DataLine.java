@@ -64,7 +64,7 @@ public final class DataLine implements SyncLine {
     }
 
     /** Returns the line as DEFLATE blocks that refer to no earlier output. */
-    Bytes deflate(Encoding encoding) {
+    Bytes getDeflatedBytes(Encoding encoding) {
         Bytes deflated = encoding == Encoding.BSON ? deflatedBson : deflatedJson;
         if (deflated == null) {
             deflated = GzipBodyEncoder.deflateIndependently(encode(encoding));

@@ -54,7 +54,7 @@ final class GzipBodyEncoder implements BodyEncoder {
             crc.update(input.array(), input.offset(), input.length());
             inputSize += input.length();
             if (isBulk && line instanceof DataLine data) {
-                parts.add(data.deflate(encoding));
+                parts.add(data.getDeflatedBytes(encoding));
                 continue;
             }
             for (int offset = 0; offset < input.length(); offset += MAX_STORED_BLOCK_BYTES) {

@@ -10,7 +10,7 @@ import io.sentinelsync.storage.BucketSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One tablet's position in one bucket, and what the last checkpoint line told it about the bucket. */
+/** One tablet's position in one bucket, and the bucket's values in the last checkpoint line. */
 final class BucketCursor {
     private static final long UNKNOWN_OP_ID = -1;
 

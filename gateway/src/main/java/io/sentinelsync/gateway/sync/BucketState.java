@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a gateway knows about one subscribed bucket without asking storage: its summary, its most recent operations and,
+ * A gateway's in-memory state of one subscribed bucket: its summary, its most recent operations and,
  * for a lookup bucket, its rows. A {@code find} method returns null if the answer needs an evicted operation.
  *
  * <p>The feed supplies the operations after the subscription's position, and one storage read at exactly that position

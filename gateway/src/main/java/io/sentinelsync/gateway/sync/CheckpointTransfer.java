@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Takes one tablet to one checkpoint: resolves its buckets there, announces them, sends their data and completes (I6).
  *
  * <p>Each input comes from memory if it can, and otherwise from storage at the same checkpoint. The live path is the
- * case in which the first {@link #advance} finds everything in memory.
+ * case in which the first {@link #advanceState} finds everything in memory.
  */
 final class CheckpointTransfer {
     /** Lines are collected up to this size, so that a small catch-up is still one socket write. */
@@ -67,7 +67,7 @@ final class CheckpointTransfer {
         return point.throughOpId();
     }
 
-    Result advance() {
+    Result advanceState() {
         if (pendingCursors != null) {
             return sendData(pendingCursors);
         }

@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
  * one serial executor. Public methods are thread-safe and hand their work to it.
  */
 public final class RuleSetHub {
-    /** The interval at which the owner must call {@link #tick}. */
+    /** The interval at which the owner must call {@link #onTimer}. */
     public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     /** Further connects start together at the next tick, and so share their head reads, subscriptions and storage reads. */
@@ -155,14 +155,14 @@ public final class RuleSetHub {
                     return new UserInspection(
                             nodeId,
                             sessionsByUser.get(userKey).stream()
-                                    .map(session -> session.inspect(nowNanos))
+                                    .map(session -> session.describeConnection(nowNanos))
                                     .toList(),
                             requests.inspectUser(userKey, nowNanos));
                 },
                 scheduler);
     }
 
-    public void tick() {
+    public void onTimer() {
         scheduler.execute(() -> {
             if (isClosed) {
                 return;

@@ -54,7 +54,7 @@ public final class Session {
     }
 
     /** Reports that the output has become writable. */
-    public void resume() {
+    public void resumeOutput() {
         hub.getScheduler().execute(() -> hub.getScheduler().scheduleSession(this));
     }
 
@@ -99,7 +99,7 @@ public final class Session {
     }
 
     /** Starts serving from {@code firstView}, at a checkpoint of at least {@code firstCheckpointId}. */
-    void admit(StreamView firstView, long firstCheckpointId) {
+    void startSync(StreamView firstView, long firstCheckpointId) {
         if (state == SessionState.CONNECTING) {
             state = SessionState.WAITING_FOR_CHECKPOINT;
             minimumCheckpointId = firstCheckpointId;
@@ -159,7 +159,7 @@ public final class Session {
     }
 
     /** Makes as much progress as possible. Harmless when there is nothing to do. */
-    void advance() {
+    void advanceState() {
         if (state != SessionState.CONNECTING && state != SessionState.READING_STORAGE && state != SessionState.CLOSED) {
             runOrFail(this::advanceAdmitted);
         }
@@ -172,7 +172,7 @@ public final class Session {
         }
     }
 
-    UserInspection.Connection inspect(long nowNanos) {
+    UserInspection.Connection describeConnection(long nowNanos) {
         return new UserInspection.Connection(
                 hub.getName(),
                 view == null ? null : view.getStreamId(),
@@ -224,7 +224,7 @@ public final class Session {
     private void advanceTransfer(StreamView currentView, CheckpointTransfer current) {
         boolean wasSuspended = transfer != null;
         transfer = null;
-        switch (current.advance()) {
+        switch (current.advanceState()) {
             case COMPLETED -> {
                 state = SessionState.CURRENT;
                 hasIncompleteCheckpoint = false;

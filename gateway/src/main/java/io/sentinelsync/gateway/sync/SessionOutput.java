@@ -21,10 +21,10 @@ public interface SessionOutput {
     /** Queues {@code lines} for one socket write, and takes ownership of the list. */
     void sendLines(List<SyncLine> lines, Priority priority);
 
-    /** Returns false while too many bytes are unsent. When that ends, the transport calls {@link Session#resume}. */
+    /** Returns false while too many bytes are unsent. When that ends, the transport calls {@link Session#resumeOutput}. */
     boolean isWritable();
 
-    /** Ends the response. The client learns the cause if the transport can still carry it. */
+    /** Ends the response. The client receives the cause if the transport can still carry it. */
     void failResponse(ServiceException failure);
 
     String describeTransport();

@@ -64,7 +64,7 @@ final class SessionScheduler implements Executor {
 
     private void advanceSessions() {
         while (!confirmationQueue.isEmpty()) {
-            confirmationQueue.remove().advance();
+            confirmationQueue.remove().advanceState();
         }
         if (isContinuationScheduled) {
             return;
@@ -72,7 +72,7 @@ final class SessionScheduler implements Executor {
         for (int count = 0; count < MAX_SESSIONS_PER_TASK && !runQueue.isEmpty(); count++) {
             Session session = runQueue.iterator().next();
             runQueue.remove(session);
-            session.advance();
+            session.advanceState();
         }
         if (!runQueue.isEmpty() || !confirmationQueue.isEmpty()) {
             isContinuationScheduled = true;

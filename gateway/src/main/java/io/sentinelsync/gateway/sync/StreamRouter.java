@@ -129,7 +129,7 @@ final class StreamRouter {
                                 environment.nonceSource().getAsLong());
             }
         }
-        session.admit(firstView, minimumCheckpointId);
+        session.startSync(firstView, minimumCheckpointId);
     }
 
     /** Returns the routed view of {@code session} if it may move there, and otherwise {@code currentView}. */

@@ -104,16 +104,16 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
         String route = request.method().name() + " " + path.route();
         switch (route) {
             case "POST " + RequestPath.SYNC_STREAM ->
-                authenticateThen(request, path, caller -> openStream(request, caller, body));
+                runIfAuthenticated(request, path, caller -> openStream(request, caller, body));
             case "GET " + RequestPath.SYNC_STREAM ->
                 RSocketHandler.upgradeChannel(channel, request, path.ruleSet(), context, uploadLimiter);
             case "GET /write-checkpoint2.json" ->
-                authenticateThen(
+                runIfAuthenticated(
                         request,
                         path,
                         caller -> answerCheckpointRequest(request, caller, "write_checkpoint", false, arrivedAtNanos));
             case "POST /sync/checkpoint-request" ->
-                authenticateThen(
+                runIfAuthenticated(
                         request,
                         path,
                         caller -> continueOnLoop(
@@ -157,7 +157,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
         return RequestParser.parseJson(body);
     }
 
-    private void authenticateThen(HttpRequest request, RequestPath path, Consumer<Caller> action) {
+    private void runIfAuthenticated(HttpRequest request, RequestPath path, Consumer<Caller> action) {
         continueOnLoop(
                 request,
                 context.authenticateCaller(path.ruleSet(), request.headers().get(HttpHeaderNames.AUTHORIZATION)),

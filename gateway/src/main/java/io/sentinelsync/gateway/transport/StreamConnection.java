@@ -214,7 +214,7 @@ abstract class StreamConnection implements SessionOutput {
         context.sendBudget().addBytes(-byteCount);
         int previous = unsentBytes.getAndAdd(-byteCount);
         if (previous >= MAX_UNSENT_BYTES && previous - byteCount < MAX_UNSENT_BYTES && session != null) {
-            session.resume();
+            session.resumeOutput();
         }
     }
 

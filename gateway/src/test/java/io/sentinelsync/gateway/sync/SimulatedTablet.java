@@ -116,7 +116,7 @@ final class SimulatedTablet {
                         .isEqualTo(simulation.source.computeExpectedRows(userId, client.getCheckpointId()));
             }
             if (unreadLines.size() == MAX_UNREAD_LINES - 1) {
-                session.resume();
+                session.resumeOutput();
             }
             scheduleRead();
         }

@@ -103,7 +103,7 @@ final class Simulation {
     }
 
     private void tickHubs() {
-        hubs.forEach(RuleSetHub::tick);
+        hubs.forEach(RuleSetHub::onTimer);
         scheduleTask(RuleSetHub.TICK_INTERVAL.toMillis(), this::tickHubs);
     }
 }

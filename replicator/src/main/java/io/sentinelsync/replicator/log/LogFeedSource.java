@@ -53,7 +53,7 @@ public final class LogFeedSource implements FeedSource {
             return List.of();
         }
         ReplicatedLog log = openLog.get().orElseThrow(LogFeedSource::createUnavailableError);
-        // The purged indexes may have held only Raft's own entries; the hash chain tells.
+        // The purged indexes may have held only Raft's own entries; the hash chain then has no gap.
         long firstIndex = Math.max(after.index() + 1, log.getFirstIndex());
         var head = new StreamHead(after, 0, 0, 0, StreamState.SNAPSHOTTING);
         List<FeedEntry> entries = new ArrayList<>();

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns events and chunks into the protocol's input. Thread-safe. No result references a reply of the source. */
 public final class DocumentEvaluator {
-    /** Leaves room for a full batch of other documents in the same log entry. */
+    /** Reserves capacity for a full batch of other documents in the same log entry. */
     private static final long MAX_LOGGED_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - 2L * ResourceLimits.MAX_ENTRY_BYTES;
 
     /** Feeds repeat a row for each of its buckets, and must fit in one RPC message. */

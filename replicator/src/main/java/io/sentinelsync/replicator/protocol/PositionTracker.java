@@ -154,7 +154,7 @@ final class PositionTracker {
             return Action.DISCARD;
         }
         // A lower counter is either a redelivery or a restored source. The barrier that was issued when the cursor
-        // opened tells them apart, because it cannot precede the expected event.
+        // opened distinguishes them, because it cannot precede the expected event.
         boolean isLater = document.epoch() == expected.epoch() && document.counter() >= expected.counter();
         return isOwnBarrier || isLater ? Action.RESNAPSHOT : Action.DISCARD;
     }

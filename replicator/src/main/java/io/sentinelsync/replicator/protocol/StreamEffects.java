@@ -8,7 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The I/O that {@link StreamProtocol} asks for. No method blocks or calls back before it returns. Results go to the
+ * The I/O that {@link StreamProtocol} requests. No method blocks or calls back before it returns. Results go to the
  * protocol's {@code on...} methods, with the ID or request that was passed here.
  */
 public interface StreamEffects {
@@ -32,7 +32,7 @@ public interface StreamEffects {
     /** Appends entries in call order. After a failure or a rejection, the caller discards the protocol instance. */
     void appendEntry(Bytes entry, boolean answersRequests);
 
-    /** Asks for a call of {@link StreamProtocol#onTimer} at {@code deadlineNanos}, besides the periodic ones. */
+    /** Schedules a call of {@link StreamProtocol#onTimer} at {@code deadlineNanos}, besides the periodic ones. */
     void scheduleTimer(long deadlineNanos);
 
     void recordEvent(Reason event);

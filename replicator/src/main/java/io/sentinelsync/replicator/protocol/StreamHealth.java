@@ -4,7 +4,7 @@ import io.sentinelsync.replicator.log.Reason;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader knows beyond its log.
+ * A leader's state that is not in its log.
  *
  * @param stall why the stream makes no progress, or null
  * @param sourceSilenceNanos how long the stream has been waiting for a new sentinel event

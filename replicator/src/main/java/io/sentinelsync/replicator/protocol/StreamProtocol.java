@@ -89,7 +89,7 @@ public final class StreamProtocol {
 
     public void onTimer(long nowNanos) {
         pacer.markTimerFired();
-        advance(nowNanos);
+        advanceState(nowNanos);
     }
 
     public void onCursorOpened(long cursorId, long nowNanos) {
@@ -124,7 +124,7 @@ public final class StreamProtocol {
             }
         }
         index.setPrefetch(null);
-        advance(nowNanos);
+        advanceState(nowNanos);
     }
 
     public void onCursorFailed(long cursorId, Throwable failure, long nowNanos) {
@@ -136,12 +136,12 @@ public final class StreamProtocol {
         } else {
             cursor.recordFailure(failure, nowNanos);
         }
-        advance(nowNanos);
+        advanceState(nowNanos);
     }
 
     public void onSurveyCompleted(long surveyId, CollectionSurvey survey, long nowNanos) {
         scanner.completeSurvey(surveyId, survey, nowNanos);
-        advance(nowNanos);
+        advanceState(nowNanos);
     }
 
     public void onSurveyFailed(long surveyId, Throwable failure, long nowNanos) {
@@ -154,7 +154,7 @@ public final class StreamProtocol {
 
     public void onChunkRead(ChunkRequest request, EvaluatedChunk chunk, long nowNanos) {
         scanner.completeRead(request, chunk, nowNanos);
-        advance(nowNanos);
+        advanceState(nowNanos);
     }
 
     public void onChunkFailed(ChunkRequest request, Throwable failure, long nowNanos) {
@@ -165,7 +165,7 @@ public final class StreamProtocol {
     public void onEntryCommitted(long nowNanos) {
         log.markOldestCommitted();
         logProgressNanos = nowNanos;
-        advance(nowNanos);
+        advanceState(nowNanos);
     }
 
     /** Starts a re-snapshot, or restarts the incomplete snapshot, and runs {@code onCommitted} once that is logged. */
@@ -174,7 +174,7 @@ public final class StreamProtocol {
         log.addCommitAction(onCommitted);
         restartSnapshot(
                 Reason.of(ReplicatorError.RESNAPSHOT_REQUESTED, "An operator requested a re-snapshot."), nowNanos);
-        advance(nowNanos);
+        advanceState(nowNanos);
     }
 
     /** Appends the last entry of the log and stops reading the source. */
@@ -320,7 +320,7 @@ public final class StreamProtocol {
     }
 
     /** Takes every step that the last input made possible. */
-    private void advance(long nowNanos) {
+    private void advanceState(long nowNanos) {
         if (isRetired()) {
             return;
         }

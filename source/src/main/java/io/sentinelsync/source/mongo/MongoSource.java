@@ -38,7 +38,7 @@ public final class MongoSource implements Source {
     private final ExecutorService cursorCleaner =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("source-cursor-cleaner-%d"));
 
-    /** What a stream's next cursor learns from its previous ones. */
+    /** The state that a stream keeps across its cursors. */
     private record CursorHistory(TimeoutLevel timeout, AtomicReference<@Nullable ServerAddress> lastServer) {}
 
     private MongoSource(SourceSettings settings) {

@@ -105,7 +105,7 @@ public final class PartitionExport implements AutoCloseable {
         }
     }
 
-    /** Returns whether {@code chunk} still has room. */
+    /** Returns whether {@code chunk} has remaining capacity. */
     private boolean writePackedPayloads(BinaryWriter chunk, int maxBytes) {
         while (chunk.size() <= maxBytes && !remainingEntries.isEmpty()) {
             PackedEntry packed = remainingEntries.remove();

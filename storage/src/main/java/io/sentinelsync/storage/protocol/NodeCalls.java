@@ -29,7 +29,7 @@ public final class NodeCalls {
                         StorageError.REPLICA_UNAVAILABLE, "node=%s is not in the cluster.".formatted(nodeId))));
     }
 
-    /** Asks every live storage node for its statistics. Never fails: a node that does not answer is left out. */
+    /** Requests the statistics of every live storage node. Never fails: a node that does not respond is omitted. */
     public static CompletableFuture<CopyInventory> collectInventory(ClusterContext context, MetadataSnapshot metadata) {
         List<NodeRecord> storageNodes = metadata.list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.STORAGE))

@@ -4,7 +4,7 @@ import io.sentinelsync.core.Codec;
 import io.sentinelsync.storage.ReadPoint;
 import java.util.List;
 
-/** Asks one replica for one result per element of {@code items}. Only page reads use {@code maxBytes}. */
+/** A request to one replica for one result per element of {@code items}. Only page reads use {@code maxBytes}. */
 public record ReadRequest<T>(ReadPoint point, List<T> items, int maxBytes) {
     static <T> Codec<ReadRequest<T>> createCodec(Codec<T> itemCodec) {
         return new Codec<>(

@@ -19,7 +19,7 @@ import java.util.Set;
 
 /** The procedures of a storage node. The suffix of each name is the version of its wire format. */
 public final class StorageMethods {
-    /** Asks for a snapshot of some of {@code partitions} that includes the log entry {@code minIndex}. */
+    /** Requests a snapshot of some of {@code partitions} that includes the log entry {@code minIndex}. */
     public record OpenCopyRequest(StreamId streamId, Set<Integer> partitions, long minIndex) {}
 
     /** A snapshot of {@code partitions} at {@code head}. It expires after its last chunk, or when it is left idle. */

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Remembers which checkpoint was current one {@code window} ago, to a 64th of the window. It errs toward older ones. */
+/** Records which checkpoint was current one {@code window} ago, to a 64th of the window. It rounds to an older checkpoint. */
 final class CheckpointTimeline {
     record Sample(long timeMillis, long checkpointId) {}
 

@@ -101,7 +101,7 @@ final class StoreMaintenance {
         if (scrubTask.isDue(scrubInterval)) {
             scrubTask.start(store::verifyChecksums);
         }
-        // Rewriting all files pays off once a fifth of their content is dropped.
+        // Rewriting all files is worth its I/O once a fifth of their content is dropped.
         if (4 * droppedPartitionCount > store.getPartitions().getComplete().cardinality()
                 && reclaimTask.isDue(RECLAIM_INTERVAL)) {
             droppedPartitionCount = 0;
