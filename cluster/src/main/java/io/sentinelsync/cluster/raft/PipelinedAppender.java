@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -75,6 +76,7 @@ final class PipelinedAppender extends LogAppenderBase {
 
     // Confined to the executor.
     private RpcMethod<RaftProtocol.AppendRequest, RaftProtocol.AppendReply> windowMethod = RaftProtocol.APPEND;
+    private List<RaftPeerId> remainingVoters = List.of();
     private long nextIndex;
     private long sentCommitIndex;
     private long lastHeartbeatNanos = System.nanoTime() - HEARTBEAT_INTERVAL_NANOS;
@@ -247,6 +249,9 @@ final class PipelinedAppender extends LogAppenderBase {
         try {
             while (previous != null && entries.size() < maxCount && byteCount < MAX_REQUEST_BYTES) {
                 LogEntryProto entry = member.readRecord(nextIndex + entries.size());
+                if (isWithheld(entry)) {
+                    break;
+                }
                 entries.add(entry);
                 byteCount += entry.getSerializedSize();
             }
@@ -255,6 +260,9 @@ final class PipelinedAppender extends LogAppenderBase {
         }
         if (previous == null) {
             restartProbing(nextIndex);
+            return false;
+        }
+        if (entries.isEmpty()) {
             return false;
         }
         var method = byteCount >= MIN_BULK_BYTES ? RaftProtocol.APPEND_BULK : RaftProtocol.APPEND;
@@ -268,6 +276,27 @@ final class PipelinedAppender extends LogAppenderBase {
         nextIndex += entries.size();
         sendInWindow(method, previous, entries, byteCount);
         return true;
+    }
+
+    /**
+     * Returns whether the next {@code entry} must wait for a majority of the voters that remain after this follower's removal.
+     * Ratis does not let a leaving member campaign, so with the best log it would refuse every candidate for good.
+     */
+    private boolean isWithheld(LogEntryProto entry) {
+        if (entry.hasConfigurationEntry()) {
+            List<RaftPeerId> voters = entry.getConfigurationEntry().getPeersList().stream()
+                    .map(peer -> RaftPeerId.valueOf(peer.getId()))
+                    .toList();
+            remainingVoters = voters.contains(getFollowerId()) ? List.of() : voters;
+        }
+        if (remainingVoters.isEmpty() || entry.getIndex() <= getRaftLog().getLastCommittedIndex()) {
+            return false;
+        }
+        long followerCopyCount = member.getAppenders().stream()
+                .filter(other ->
+                        remainingVoters.contains(other.getFollowerId()) && other.getMatchIndex() >= entry.getIndex())
+                .count();
+        return followerCopyCount < remainingVoters.size() / 2;
     }
 
     private void sendInWindow(
@@ -388,6 +417,7 @@ final class PipelinedAppender extends LogAppenderBase {
 
     private void restartProbing(long followerNextIndex) {
         generation++;
+        remainingVoters = List.of();
         mode = Mode.PROBING;
         windowRequests = 0;
         windowEntries = 0;

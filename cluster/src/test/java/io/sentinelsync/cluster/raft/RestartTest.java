@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -185,6 +186,23 @@ class RestartTest {
 
             group.startNodes(2);
             group.callLeader(log -> log.setMembers(group.getMembers(0, 1, 2)));
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void electsLeaderAfterCrashDuringRemovalOfOnlyReachableFollower() throws IOException {
+        try (var group = new TestGroup(directory, 4)) {
+            group.awaitConvergence();
+            group.callLeader(log -> log.transferLeadership(new NodeId("n0")));
+            group.awaitConvergence();
+            group.getNode(1).rpc().close();
+            group.getNode(2).rpc().close();
+            assertThat(group.getNode(0).log().setMembers(group.getMembers(0, 1, 2)))
+                    .failsWithin(TestGroup.TIMEOUT);
+            group.stopNodes(0, 1, 2);
+
+            group.startNodes(1, 2);
             group.awaitConvergence();
         }
     }
