@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ClusterNodeTest {
@@ -91,7 +93,7 @@ class ClusterNodeTest {
     @Test
     void wipedSoleFounderRejoinsInsteadOfFoundingAnotherCluster() throws IOException {
         try (var cluster = TestCluster.start(directory, 1)) {
-            growToThreeVoters(cluster);
+            addTwoVoters(cluster);
             cluster.stopNodes(0);
             cluster.wipeDisk(0);
             cluster.startNodes(0);
@@ -100,10 +102,27 @@ class ClusterNodeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void wipedMajorityWithLaterVotersCopiesSoleSurvivor(int survivor) throws IOException {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            addTwoVoters(cluster);
+            int[] wiped =
+                    IntStream.range(0, 5).filter(index -> index != survivor).toArray();
+            cluster.stopNodes(wiped);
+            for (int index : wiped) {
+                cluster.wipeDisk(index);
+            }
+            cluster.startNodes(wiped);
+            assertThat(incrementCounter(cluster.getNode(3)).join()).isEqualTo(3);
+            awaitCounter(cluster, 3);
+        }
+    }
+
     @Test
     void wipedSoleFounderThatStartedAloneStopsWhenItsClusterReturns() throws IOException {
         try (var cluster = TestCluster.start(directory, 1)) {
-            growToThreeVoters(cluster);
+            addTwoVoters(cluster);
             cluster.stopNodes(0, 1, 2);
             cluster.wipeDisk(0);
             cluster.startNodes(0);
@@ -163,7 +182,7 @@ class ClusterNodeTest {
     }
 
     /** Leaves the counter at 2. */
-    private static void growToThreeVoters(TestCluster cluster) {
+    private static void addTwoVoters(TestCluster cluster) {
         incrementCounter(cluster.getNode(0)).join();
         cluster.addNode();
         cluster.addNode();
@@ -171,7 +190,8 @@ class ClusterNodeTest {
                 .until(() -> cluster.listNodes().stream()
                         .allMatch(node -> node.getRaftHost()
                                 .findLog(MetadataPlacement.GROUP_ID)
-                                .filter(log -> log.getMembers().size() == 3)
+                                .filter(log -> log.getMembers().size()
+                                        == cluster.listNodes().size())
                                 .isPresent()));
         awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.sentinelsync.cluster.ClusterError;
+import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.rpc.RetryPolicy;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcMethod;
@@ -11,11 +12,13 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.ServiceException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +33,17 @@ final class MetadataClient {
 
     private final Rpc rpc;
     private final Supplier<MetadataImage> copy;
+    private final Consumer<List<Member>> onVotersReported;
     private final Set<Address> candidates = ConcurrentHashMap.newKeySet();
     private final CoalescedRead<Address> searches = new CoalescedRead<>(this::searchLeader);
     private volatile @Nullable Address leader;
     private volatile @Nullable ServiceException lastMismatch;
     private volatile boolean closed;
 
-    MetadataClient(Rpc rpc, Supplier<MetadataImage> copy) {
+    MetadataClient(Rpc rpc, Supplier<MetadataImage> copy, Consumer<List<Member>> onVotersReported) {
         this.rpc = rpc;
         this.copy = copy;
+        this.onVotersReported = onVotersReported;
     }
 
     static long generateCommandId() {
@@ -94,6 +99,9 @@ final class MetadataClient {
             rpc.call(candidate, MetadataProtocol.LOCATE, copyId, FIRST_CALL_TIMEOUT)
                     .thenAccept(location -> {
                         location.voters().forEach(voter -> candidates.add(voter.address()));
+                        if (copyId.clusterId() == 0 || copyId.clusterId() == location.clusterId()) {
+                            onVotersReported.accept(location.voters());
+                        }
                         if (location.leading()) {
                             try {
                                 MetadataProtocol.checkClusterId(copyId, location.clusterId());

@@ -49,6 +49,10 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     private final ExecutorService listenerExecutor = createCoalescingExecutor("metadata-listeners");
     private final ExecutorService diskExecutor = createCoalescingExecutor("metadata-disk");
     private volatile MetadataImage copy;
+    private volatile boolean lacksLeader;
+
+    /** A configuration with this node that another node reported since the leader last answered; empty if none did. */
+    private volatile List<Member> reportedVoters = List.of();
 
     /** Loads the copy in {@code directory} and starts to follow the leader, without waiting for it. */
     public ReplicatedMetadata(
@@ -63,7 +67,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         this.onFatalError = onFatalError;
         copyFile = directory.resolve("copy");
         copy = MetadataFile.readFile(copyFile).image();
-        client = new MetadataClient(rpc, () -> copy);
+        client = new MetadataClient(rpc, () -> copy, this::recordReportedVoters);
         server = new MetadataServer(rpc, host, directory.resolve("state"), this::listVoters);
         host.addWitness(
                 groupId -> groupId == MetadataPlacement.GROUP_ID ? getSnapshot().getVersion() : 0);
@@ -162,11 +166,15 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
             client.awaitChange()
                     .thenCompose(changed -> changed ? readLatest() : completedFuture(getSnapshot()))
                     .whenComplete((snapshot, failure) -> {
-                        if (failure != null && !client.isClosed()) {
+                        lacksLeader = failure != null;
+                        if (failure == null) {
+                            reportedVoters = List.of();
+                        } else if (!client.isClosed()) {
                             ServiceException cause = ServiceException.from(failure);
                             LOG.warn("{}: {}", cause.getCode(), cause.getMessage());
                             // Every voter in this copy may have been replaced since it was written.
                             getSnapshot().list(NodeRecord.TABLE).forEach(node -> client.addCandidate(node.address()));
+                            diskExecutor.execute(this::storeCopy);
                         }
                         followLeader();
                     });
@@ -189,7 +197,9 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     private void storeCopy() {
         MetadataImage image = copy;
         try {
-            new MetadataFile(image, 0, List.of()).writeFile(copyFile);
+            if (image.clusterId() != 0) {
+                new MetadataFile(image, 0, List.of()).writeFile(copyFile);
+            }
             followPlacement(image.snapshot());
         } catch (IOException | RuntimeException e) {
             onFatalError.accept(new ServiceException(ClusterError.DISK_FAILED, """
@@ -201,10 +211,20 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
 
     private void followPlacement(MetadataSnapshot snapshot) throws IOException {
         Optional<MetadataPlacement> placement = snapshot.get(MetadataPlacement.KEY);
+        List<Member> reported = reportedVoters;
         if (placement.isPresent() && placement.get().hasMember(nodeId)) {
             server.openLog(placement.get().members(), false);
+        } else if (lacksLeader && !reported.isEmpty()) {
+            // An empty or old copy can lack this membership, and no leader may refresh it until this member votes.
+            server.openLog(reported, false);
         } else if (placement.isPresent()) {
             server.deleteLog();
+        }
+    }
+
+    private void recordReportedVoters(List<Member> voters) {
+        if (voters.stream().anyMatch(voter -> voter.id().equals(nodeId))) {
+            reportedVoters = voters;
         }
     }
 
