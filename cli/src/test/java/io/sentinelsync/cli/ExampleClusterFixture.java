@@ -1,7 +1,6 @@
 package io.sentinelsync.cli;
 
 import static io.sentinelsync.cli.CommandResult.runCommand;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -57,12 +56,8 @@ abstract class ExampleClusterFixture {
         return runCommand(arguments + " --directory " + directory);
     }
 
-    /** Edits a work order on the tablet and requires that its confirmation keeps the edit. */
     void confirmEdit(String notes) {
-        tablet.executeSql("UPDATE work_orders SET notes = ? WHERE id = 'wo-1'", notes);
-        tablet.waitForCheckpoint();
-        assertThat(tablet.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
-                .containsExactly(notes);
+        FieldOpsExample.confirmNotesEdit(tablet, notes);
     }
 
     void writeToSource(Consumer<MongoDatabase> write) {

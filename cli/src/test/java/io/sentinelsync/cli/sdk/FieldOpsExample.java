@@ -1,5 +1,7 @@
 package io.sentinelsync.cli.sdk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sentinelsync.bench.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +44,14 @@ public final class FieldOpsExample implements AutoCloseable {
     public SdkTablet connectTablet(String userId, int nodeIndex, SdkTablet.Options options) throws IOException {
         Path tabletDirectory = Files.createTempDirectory(directory, "tablet-" + userId);
         return SdkTablet.start(tabletDirectory, getSyncUrl(nodeIndex), issueToken(userId), backendUrl, options);
+    }
+
+    /** Edits a work order on {@code tablet} and requires that its confirmation keeps the edit. */
+    public static void confirmNotesEdit(SdkTablet tablet, String notes) {
+        tablet.executeSql("UPDATE work_orders SET notes = ? WHERE id = 'wo-1'", notes);
+        tablet.waitForCheckpoint();
+        assertThat(tablet.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
+                .containsExactly(notes);
     }
 
     public String issueToken(String userId) {

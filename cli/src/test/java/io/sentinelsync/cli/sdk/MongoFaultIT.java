@@ -102,11 +102,7 @@ class MongoFaultIT {
     }
 
     private void confirmEdit() {
-        String notes = UUID.randomUUID().toString();
-        tablet.executeSql("UPDATE work_orders SET notes = ? WHERE id = 'wo-1'", notes);
-        tablet.waitForCheckpoint();
-        assertThat(tablet.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
-                .containsExactly(notes);
+        FieldOpsExample.confirmNotesEdit(tablet, UUID.randomUUID().toString());
     }
 
     private long readStreamField(String name) {

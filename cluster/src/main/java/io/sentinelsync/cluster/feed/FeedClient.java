@@ -3,6 +3,7 @@ package io.sentinelsync.cluster.feed;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.raft.Member;
@@ -37,7 +38,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
     private final ScheduledFuture<?> timer;
 
     FeedClient(NodeId nodeId, Rpc rpc, Function<StreamId, List<Address>> memberLookup, MeterRegistry meters) {
-        this.stageTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "feed");
+        this.stageTimer = ConfirmationStage.FEED.registerTimer(meters);
         this.nodeId = nodeId;
         this.rpc = rpc;
         this.locator = new MemberLocator(rpc, memberLookup);

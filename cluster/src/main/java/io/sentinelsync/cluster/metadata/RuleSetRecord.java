@@ -21,6 +21,8 @@ public record RuleSetRecord(
         long floorCheckpointId) {
     public static final MetadataTable<RuleSetRecord> TABLE = new MetadataTable<>("rule-sets", RuleSetRecord.class);
 
+    public static final int ALL_USERS_PERMILLE = 1000;
+
     public StreamId getRoutedStream(long userKey) {
         return candidateStream != null && isInShare(userKey, candidatePermille) ? candidateStream : activeStream;
     }
@@ -33,6 +35,6 @@ public record RuleSetRecord(
     }
 
     private static boolean isInShare(long userKey, int permille) {
-        return Math.floorMod(userKey, 1000) < permille;
+        return Math.floorMod(userKey, ALL_USERS_PERMILLE) < permille;
     }
 }

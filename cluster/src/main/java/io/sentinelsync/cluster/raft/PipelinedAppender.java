@@ -70,7 +70,7 @@ final class PipelinedAppender extends LogAppenderBase {
     private volatile boolean followerCanLead;
     private volatile boolean syncFast;
     private volatile boolean followerReachesLeader = true;
-    private volatile long lastFailureNanos = System.nanoTime();
+    private volatile long lastUnhealthyNanos = System.nanoTime();
     private volatile long purgeHoldEndNanos = System.nanoTime();
     private volatile Mode mode;
 
@@ -127,7 +127,7 @@ final class PipelinedAppender extends LogAppenderBase {
 
     /** Returns whether the follower has had no restart, failure or slow reply for several seconds. */
     boolean isStable() {
-        return System.nanoTime() - lastFailureNanos > STABILITY_NANOS;
+        return System.nanoTime() - lastUnhealthyNanos > STABILITY_NANOS;
     }
 
     /** Returns whether the follower receives a snapshot or replays the entries after one. */
@@ -390,7 +390,7 @@ final class PipelinedAppender extends LogAppenderBase {
         long nowNanos = System.nanoTime();
         followerCanLead = reply != null && reply.canLead();
         if (!followerCanLead || nowNanos - sentNanos > SLOW_REPLY_NANOS) {
-            lastFailureNanos = nowNanos;
+            lastUnhealthyNanos = nowNanos;
         }
         if (reply == null) {
             return null;

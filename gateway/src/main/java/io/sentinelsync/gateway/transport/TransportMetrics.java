@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
@@ -33,7 +34,7 @@ public final class TransportMetrics {
     public TransportMetrics(MeterRegistry registry) {
         this.registry = registry;
         confirmationTimer = registry.timer("sentinelsync.gateway.confirmation");
-        socketStageTimer = registry.timer("sentinelsync.confirmation.stage", "stage", "socket");
+        socketStageTimer = ConfirmationStage.SOCKET.registerTimer(registry);
         sentBytes = registry.counter("sentinelsync.gateway.sent.bytes");
         checkpoints = registry.counter("sentinelsync.gateway.checkpoints");
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.raft.RaftError;
@@ -78,8 +79,8 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         this.executor = executor;
         streamId = stream.id();
         MeterRegistry registry = context.cluster().getMeterRegistry();
-        evaluationTimer = registry.timer("sentinelsync.confirmation.stage", "stage", "evaluation");
-        raftTimer = registry.timer("sentinelsync.confirmation.stage", "stage", "raft");
+        evaluationTimer = ConfirmationStage.EVALUATION.registerTimer(registry);
+        raftTimer = ConfirmationStage.RAFT.registerTimer(registry);
         var random = new SplittableRandom(new SecureRandom().nextLong());
         protocol = new StreamProtocol(
                 streamId,

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Gauge;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -57,8 +58,7 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
         Metadata metadata = context.getMetadata();
         updater = new SentinelUpdater(store, metadata, context.getEventLog());
         writer = new SentinelWriter(updater, settings, context.getEventLog(), context.getMeterRegistry());
-        deliveryTimer = new DeliveryTimer(
-                context.getMeterRegistry().timer("sentinelsync.confirmation.stage", "stage", "delivery"));
+        deliveryTimer = new DeliveryTimer(ConfirmationStage.DELIVERY.registerTimer(context.getMeterRegistry()));
         router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
         Gauge.builder(
                         "sentinelsync.sentinel.epoch",

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
@@ -62,8 +63,8 @@ final class SentinelWriter implements AutoCloseable {
         this.updater = updater;
         this.eventLog = eventLog;
         scheduler = new BumpScheduler(settings.getMinBumpInterval(), settings.maxStampsPerBump());
-        waitTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "bump_wait");
-        writeTimer = meters.timer("sentinelsync.confirmation.stage", "stage", "source_write");
+        waitTimer = ConfirmationStage.BUMP_WAIT.registerTimer(meters);
+        writeTimer = ConfirmationStage.SOURCE_WRITE.registerTimer(meters);
         bumpCounter = meters.counter("sentinelsync.sentinel.bumps");
         stampCounter = meters.counter("sentinelsync.sentinel.stamps");
         failureCounter = meters.counter("sentinelsync.sentinel.failures");

@@ -21,7 +21,6 @@ public record Migration(
         Pace pace,
         @Nullable Deployment queued) {
     public static final MetadataTable<Migration> TABLE = new MetadataTable<>("migrations", Migration.class);
-    static final int ALL_USERS = 1000;
 
     /**
      * The timing of a migration.

@@ -3,6 +3,7 @@ package io.sentinelsync.server.migration;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's change to a migration. {@code percent} belongs to the action {@code set}. */
@@ -20,7 +21,7 @@ public record MigrationCommand(
             case "abort" -> migration.withTarget(0, true).withQueued(null);
             case "finish" ->
                 migration
-                        .withTarget(Migration.ALL_USERS, true)
+                        .withTarget(RuleSetRecord.ALL_USERS_PERMILLE, true)
                         .withPace(migration.pace().withOverrides(null, 0.0));
             default ->
                 throw new IllegalArgumentException(

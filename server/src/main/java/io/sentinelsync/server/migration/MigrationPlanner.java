@@ -1,5 +1,6 @@
 package io.sentinelsync.server.migration;
 
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.server.migration.Migration.Deployment;
@@ -58,7 +59,7 @@ final class MigrationPlanner {
             return state.withCandidate(candidate.withMigration(required));
         }
         int distance = migration.targetPermille() - candidate.permille();
-        boolean movesForward = distance > 0 || migration.targetPermille() == Migration.ALL_USERS;
+        boolean movesForward = distance > 0 || migration.targetPermille() == RuleSetRecord.ALL_USERS_PERMILLE;
         if (migration.retiresUnused() && !movesForward && candidate.highestPermille() == 0) {
             return endMigration(state, migration, 0);
         }
@@ -93,7 +94,7 @@ final class MigrationPlanner {
 
     private Candidate moveUsers(Candidate candidate, int distance, double elapsedSeconds) {
         secondsAtTarget = 0;
-        permilleCredit += Migration.ALL_USERS
+        permilleCredit += RuleSetRecord.ALL_USERS_PERMILLE
                 * elapsedSeconds
                 / Math.max(elapsedSeconds, candidate.migration().pace().migrationSeconds());
         int step = Math.min(Math.abs(distance), (int) permilleCredit);

@@ -91,7 +91,11 @@ public record RuleSetState(
 
     RuleSetState startMigration(Deployment deployment) {
         var migration = new Migration(
-                deployment.manual() ? 0 : Migration.ALL_USERS, !deployment.manual(), false, deployment.pace(), null);
+                deployment.manual() ? 0 : RuleSetRecord.ALL_USERS_PERMILLE,
+                !deployment.manual(),
+                false,
+                deployment.pace(),
+                null);
         return withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
     }
 

@@ -7,6 +7,7 @@ import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.NodeId;
@@ -126,7 +127,7 @@ public final class StatusCollector {
                 stream.version(),
                 ruleSet.audience(),
                 isActive ? "active" : "candidate",
-                (isActive ? 1000 - candidatePermille : candidatePermille) / 10.0,
+                (isActive ? RuleSetRecord.ALL_USERS_PERMILLE - candidatePermille : candidatePermille) / 10.0,
                 connectionCount,
                 sourceRetention
                         .filter(retention -> status.leader() != null)
@@ -143,7 +144,7 @@ public final class StatusCollector {
         Migration migration = candidate.migration();
         double remainingSeconds = Math.abs(migration.targetPermille() - candidate.permille())
                 * migration.pace().migrationSeconds()
-                / 1000;
+                / RuleSetRecord.ALL_USERS_PERMILLE;
         return new MigrationView(
                 migration.targetPermille() / 10.0,
                 migration.paused(),
