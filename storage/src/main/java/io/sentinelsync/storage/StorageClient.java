@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 /** Reads from the cluster's storage nodes, from any node. It owns no threads or connections. */
 public final class StorageClient implements BucketReader {
     /** Above the interval of feed batches, for which a read at the newest checkpoint normally waits. */
-    private static final Duration SUMMARY_HEDGE_DELAY = Duration.ofMillis(100);
+    private static final Duration SUMMARY_HEDGE_DELAY = Duration.ofMillis(250);
 
     private static final Duration PAGE_HEDGE_DELAY = Duration.ofMillis(400);
 

@@ -18,10 +18,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and updates, in parallel, the documents that one entry selects by {@code _id}, before it executes serially. */
+/** Reads and updates documents that are selected by {@code _id}, ahead of the thread that applies the log. Thread-safe. */
 final class DocumentPrefetcher {
-    /** Entries are this large only with bulk writes or a backlog; below it, waking threads costs more than it saves. */
-    private static final int MIN_STATEMENT_COUNT = 16;
+    /** Below this, waking threads costs more than it saves. */
+private static final int MIN_PARALLEL_STATEMENTS = 64;
 
     private static final long MAX_PREFETCHED_BYTES = 32 << 20;
 
@@ -29,69 +29,44 @@ final class DocumentPrefetcher {
     private static final ImmutableSet<BsonType> KEY_TYPES =
             ImmutableSet.of(BsonType.INT32, BsonType.INT64, BsonType.STRING, BsonType.OBJECT_ID);
 
-    private final Map<Bytes, Optional<Bytes>> values = new ConcurrentHashMap<>();
-    private final Map<Bytes, UpdateStatement> updates = Collections.synchronizedMap(new IdentityHashMap<>());
-    private final AtomicLong byteCount = new AtomicLong();
-    private final SourceStore store;
-    private final long timeMillis;
+private final Map<Bytes, Optional<Bytes>> values = new ConcurrentHashMap<>();
+private final Map<Bytes, UpdateStatement> updates = new ConcurrentHashMap<>();
+private final AtomicLong byteCount = new AtomicLong();
+private final SourceStore store;
+private final Map<String, SeededDocuments> seededByName;
 
-    DocumentPrefetcher(SourceStore store, long timeMillis) {
-        this.store = store;
-        this.timeMillis = timeMillis;
-    }
+DocumentPrefetcher(SourceStore store, Map<String, SeededDocuments> seededByName) { this.store = store; this.seededByName = seededByName; }
 
-    void prefetchDocuments(SourceState state, Map<String, SeededDocuments> seededByName, List<Mutation> mutations) {
-        if (mutations.stream().mapToInt(mutation -> mutation.arguments().size()).sum() < MIN_STATEMENT_COUNT) {
-            return;
-        }
-        List<Runnable> tasks = new ArrayList<>();
-        for (Mutation mutation : mutations) {
-            StoredCollection collection = state.collections().get(mutation.target());
-            if (collection != null) {
-                SeededDocuments seeded = seededByName.get(collection.seededName());
-                mutation.arguments()
-                        .forEach(statement ->
-                                tasks.add(() -> prefetchDocument(collection.id(), seeded, mutation, statement)));
-            }
-        }
-        Lists.partition(tasks, MIN_STATEMENT_COUNT / 2).parallelStream().forEach(part -> part.forEach(Runnable::run));
-    }
+/** Returns when the documents of {@code mutations} are prefetched. */
+void prefetchDocuments(SourceState state, List<Mutation> mutations) {
+List<Runnable> tasks = new ArrayList<>();
+for (Mutation mutation : mutations) {
+ StoredCollection collection = state.collections().get(mutation.target());
+ if (collection != null) { mutation.arguments().forEach(statement -> tasks.add(() -> prefetchDocument(collection, mutation, statement))); } }
+(tasks.size() < MIN_PARALLEL_STATEMENTS ? tasks.stream() : tasks.parallelStream()).forEach(Runnable::run);
+}
 
-    /** Returns the committed value of {@code storedKey}, or its seeded document if that was prefetched. */
-    @Nullable
-    Bytes readValue(Bytes storedKey) {
-        Optional<Bytes> prefetched = values.get(storedKey);
-        return prefetched == null ? store.readValue(storedKey) : prefetched.orElse(null);
-    }
+/** Returns the committed value of {@code storedKey}, or its seeded document if that was prefetched. */
+@Nullable Bytes takeValue(Bytes storedKey) { Optional<Bytes> prefetched = values.remove(storedKey); return prefetched == null ? store.readValue(storedKey) : prefetched.orElse(null); }
 
-    UpdateStatement parseUpdate(Bytes statement) {
-        UpdateStatement prepared = updates.get(statement);
-        return prepared == null ? new UpdateStatement(statement, timeMillis) : prepared;
-    }
+/** Must follow each committed write of {@code storedKey}. It waits for a concurrent read of that key. */
+void invalidateValue(Bytes storedKey) { values.remove(storedKey); }
 
-    private void prefetchDocument(
-            int collectionId, @Nullable SeededDocuments seeded, Mutation mutation, Bytes statement) {
-        BsonScanner id = mutation.findId(statement);
-        if (id == null || !KEY_TYPES.contains(id.getType()) || byteCount.get() >= MAX_PREFETCHED_BYTES) {
-            return;
-        }
-        DocumentKey key = DocumentKey.fromElement(id);
-        Bytes storedKey = Bytes.wrap(SourceStore.encodeDocumentKey(collectionId, key));
-        Bytes stored = store.readValue(storedKey);
-        Bytes value = stored == null && seeded != null ? seeded.findDocument(key) : stored;
-        values.put(storedKey, Optional.ofNullable(value));
-        if (value == null || value.length() == 0) {
-            return;
-        }
-        byteCount.addAndGet(value.length());
-        if (mutation.kind() == Mutation.Kind.UPDATE) {
-            try {
-                var update = new UpdateStatement(statement, timeMillis);
-                update.applyTo(value);
-                updates.put(statement, update);
-            } catch (RuntimeException e) {
-                // The execution of the statement repeats the failure and reports it.
-            }
-        }
-    }
+UpdateStatement takeUpdate(Bytes statement, long nowMillis) { UpdateStatement prepared = updates.remove(statement); return prepared == null ? new UpdateStatement(statement, nowMillis) : prepared; }
+
+private void prefetchDocument(StoredCollection collection, Mutation mutation, Bytes statement) {
+BsonScanner id = mutation.findId(statement);
+if (id == null || !KEY_TYPES.contains(id.getType())) { return; }
+DocumentKey key = DocumentKey.fromElement(id);
+SeededDocuments seeded = seededByName.get(collection.seededName());
+Bytes value = values.computeIfAbsent(Bytes.wrap(SourceStore.encodeDocumentKey(collection.id(), key)), storedKey -> {
+ Bytes stored = store.readValue(storedKey); return Optional.ofNullable(stored == null && seeded != null ? seeded.findDocument(key) : stored); }).orElse(Bytes.EMPTY);
+if (byteCount.addAndGet((long) value.length() + statement.length()) > MAX_PREFETCHED_BYTES) {
+// Also frees what was prefetched for mutations that never committed.
+byteCount.set(0); values.clear(); updates.clear(); }
+if (mutation.kind() == Mutation.Kind.UPDATE && value.length() > 0) {
+ try { var update = new UpdateStatement(statement, 0); if (!update.fields.getDocument("u").containsKey("$currentDate")) { update.applyTo(value); updates.put(statement, update); } }
+ catch (RuntimeException e) {
+ // The execution of the statement repeats the failure and reports it.
+ } } }
 }

@@ -36,7 +36,7 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
     private final RecentBatches<EventBatch> recentBatches = new RecentBatches<>(RECENT_BATCH_BYTES, batch -> batch);
     private final Executor flushExecutor;
     private volatile SourceStore store;
-    private volatile LogHead head;
+    private volatile DocumentPrefetcher prefetcher; private volatile boolean isPrimary; private volatile LogHead head;
     private Map<String, Long> counters;
     private ChangeLogWriter changeLog;
     private CompletableFuture<Long> runningFlush;
@@ -86,8 +86,14 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
         return batches;
     }
 
-    @Override
-    public long getDurableIndex() {
+    /** Blocks. The primary calls it when a mutation arrives, and a follower when it applies one. */
+void prefetchDocuments(List<Mutation> mutations) { prefetcher.prefetchDocuments(head.state(), mutations); }
+
+@Override public void onLeaderReady() { isPrimary = true; }
+
+@Override public void onLeadershipLost() { isPrimary = false; }
+
+@Override public long getDurableIndex() {
         return head.entryIndex();
     }
 
@@ -96,12 +102,12 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
     public Bytes apply(long index, Bytes entry) {
         var reader = new BinaryReader(entry).checkVersion("simulator log entry", ENTRY_FORMAT_VERSION);
         var replies = new BinaryWriter();
-        try (var transaction = new Transaction(store, head.state(), counters, reader.readLong())) {
+        try (var transaction = new Transaction(store, prefetcher, head.state(), counters, reader.readLong())) {
             changeLog.applyRetention(transaction, head.state().resolveBehavior(config));
             var executor = new MutationExecutor(
                     transaction, new Database(transaction, changeLog, seededByName), config.database());
             List<Mutation> mutations = reader.readList(Mutation::readFrom);
-            transaction.getPrefetcher().prefetchDocuments(head.state(), seededByName, mutations);
+            if (!isPrimary) { prefetchDocuments(mutations); }
             replies.writeList(mutations, (mutation, writer) -> writer.writeBytes(executor.executeMutation(mutation)));
             List<EventBatch> batches = changeLog.finishTransaction(transaction);
             transaction.setCounter(Counters.ENTRY_INDEX, index);
@@ -154,7 +160,7 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
 
     private void openStore() {
         store = new SourceStore(resources, directory);
-        counters = store.readCounters();
+        prefetcher = new DocumentPrefetcher(store, seededByName); counters = store.readCounters();
         head = createHead(counters, requireNonNullElse(store.readState(), SourceState.createInitial(config)));
         changeLog = new ChangeLogWriter(config, store);
         flushedIndex = head.entryIndex();

@@ -39,7 +39,7 @@ final class Transaction implements AutoCloseable {
     private final DocumentPrefetcher prefetcher;
 
     /** Updates {@code counters} in place; a failed transaction stops the node. */
-    Transaction(SourceStore store, SourceState state, Map<String, Long> counters, long timeMicros) {
+    Transaction(SourceStore store, DocumentPrefetcher prefetcher, SourceState state, Map<String, Long> counters, long timeMicros) {
         this.store = store;
         this.state = state;
         this.counters = counters;
@@ -47,7 +47,7 @@ final class Transaction implements AutoCloseable {
         // The first entry stores the initial state, and with it the format version.
         initialVersion = counters.isEmpty() ? -1 : state.version();
         batch = store.getRocks().createBatch();
-        prefetcher = new DocumentPrefetcher(store, getTimeMillis());
+        this.prefetcher = prefetcher;
     }
 
     RocksBatch getBatch() {
@@ -83,9 +83,7 @@ final class Transaction implements AutoCloseable {
         setCounter(name, getCounter(name) + increment);
     }
 
-    DocumentPrefetcher getPrefetcher() {
-        return prefetcher;
-    }
+    UpdateStatement parseUpdate(Bytes statement) { return prefetcher.takeUpdate(statement, getTimeMillis()); }
 
     /** Returns the stored value, which is empty for a tombstone, or null if there is none. */
     @Nullable
@@ -95,7 +93,7 @@ final class Transaction implements AutoCloseable {
         if (pending != null) {
             return pending.isRemoval() ? null : pending.document();
         }
-        return prefetcher.readValue(storedKey);
+        return prefetcher.takeValue(storedKey);
     }
 
     OverlayPage readPage(int collectionId, List<Range<DocumentKey>> ranges) {
@@ -138,7 +136,7 @@ final class Transaction implements AutoCloseable {
         if (state.version() != initialVersion) {
             SourceStore.writeState(batch, state);
         }
-        batch.commit();
+        batch.commit(); pendingWrites.keySet().forEach(prefetcher::invalidateValue);
     }
 
     @Override

@@ -56,7 +56,7 @@ final class WriteExecutor {
                 if (mutation.kind() == Mutation.Kind.INSERT) {
                     insertDocument(statement);
                 } else if (mutation.kind() == Mutation.Kind.UPDATE) {
-                    updateDocuments(transaction.getPrefetcher().parseUpdate(statement));
+                    updateDocuments(transaction.parseUpdate(statement));
                 } else {
                     deleteDocuments(RawDocuments.decodeDocument(statement));
                 }
