@@ -1,12 +1,14 @@
 package io.sentinelsync.cluster.rpc;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,8 +18,10 @@ final class InboundConnection extends FrameHandler {
 
     private final MethodRegistry registry;
     private final RateLimiter warningLimiter;
+    private final UnaryOperator<ByteBuf> compressor;
 
-    InboundConnection(MethodRegistry registry, RateLimiter warningLimiter) {
+    InboundConnection(MethodRegistry registry, RateLimiter warningLimiter, UnaryOperator<ByteBuf> compressor) {
+        this.compressor = compressor;
         this.registry = registry;
         this.warningLimiter = warningLimiter;
     }
@@ -38,7 +42,7 @@ final class InboundConnection extends FrameHandler {
         }
     }
 
-    private static <Q, R> void serveRequest(
+    private <Q, R> void serveRequest(
             Channel channel, long callId, MethodRegistry.Registration<Q, R> registration, BinaryReader body) {
         RpcMethod<Q, R> method = registration.method();
         registration
@@ -50,10 +54,10 @@ final class InboundConnection extends FrameHandler {
                     if (!channel.isWritable()) {
                         throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The peer's response buffer is full.");
                     }
-                    channel.writeAndFlush(encodeFrame(
+                    channel.writeAndFlush(compressor.apply(encodeFrame(
                             RESPONSE,
                             callId,
-                            writer -> method.responseCodec().encoder().accept(response, writer)));
+                            writer -> method.responseCodec().encoder().accept(response, writer))));
                 })
                 .exceptionally(failure -> {
                     sendFailure(channel, callId, translateFailure(failure));

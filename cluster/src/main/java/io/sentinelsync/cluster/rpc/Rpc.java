@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.ServiceException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +46,14 @@ public final class Rpc implements AutoCloseable {
     private final @Nullable SslContext clientTls;
     private final InetSocketAddress sourceAddress;
     private final Address address;
+    private final UnaryOperator<ByteBuf> compressor;
 
     private Rpc(RpcSettings settings) {
+        // Only plain loopback traffic is cheaper to copy than to compress.
+        InetAddress host = settings.listen().toSocketAddress().getAddress();
+        compressor = (settings.tls() == null && host != null && host.isLoopbackAddress())
+                ? UnaryOperator.identity()
+                : FrameHandler::compressFrame;
         TlsFiles tls = settings.tls();
         SslContext serverTls = tls == null ? null : tls.createServerContext();
         clientTls = tls == null ? null : tls.createClientContext();
@@ -55,7 +63,7 @@ public final class Rpc implements AutoCloseable {
             if (serverTls != null) {
                 channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
             }
-            new InboundConnection(registry, warningLimiter).attachTo(channel);
+            new InboundConnection(registry, warningLimiter, compressor).attachTo(channel);
         });
         var bound = (InetSocketAddress) server.localAddress();
         sourceAddress = new InetSocketAddress(bound.getAddress(), 0);
@@ -128,11 +136,11 @@ public final class Rpc implements AutoCloseable {
                         .formatted(method.name(), peer, timeout.toMillis()));
     }
 
-    private static <Q> ByteBuf encodeRequest(long callId, RpcMethod<Q, ?> method, Q request) {
-        return FrameHandler.encodeFrame(
+    private <Q> ByteBuf encodeRequest(long callId, RpcMethod<Q, ?> method, Q request) {
+        return compressor.apply(FrameHandler.encodeFrame(
                 FrameHandler.REQUEST,
                 callId,
-                writer -> method.requestCodec().encoder().accept(request, writer.writeInt(method.getWireId())));
+                writer -> method.requestCodec().encoder().accept(request, writer.writeInt(method.getWireId()))));
     }
 
     private EventLoop getLocalLoop(RpcMethod<?, ?> method) {

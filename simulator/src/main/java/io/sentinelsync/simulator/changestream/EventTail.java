@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the end of the primary's change log, once for all cursors of a node, while any is read. Thread-safe. */
 public final class EventTail {
-    private static final long CACHE_BYTES = 8 << 20;
+    /** A cursor that falls out of the cache doubles the traffic from the primary, which makes it fall further behind. */
+    private static final long CACHE_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 64);
+
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** With several polls waiting at the primary, an event does not wait for a round trip. */

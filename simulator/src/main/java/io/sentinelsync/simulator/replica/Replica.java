@@ -41,7 +41,8 @@ import org.slf4j.LoggerFactory;
 /** A voter: a member of the Raft group that serves {@link PrimaryProtocol} while it leads. */
 public final class Replica implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-    private static final long GROUP_ID = 1; private static final int MIN_PREFETCHED_STATEMENTS = 3;
+    private static final long GROUP_ID = 1;
+    private static final int MIN_PREFETCHED_STATEMENTS = 3;
 
     private final SimulatorConfig config;
     private final Rpc rpc;
@@ -137,10 +138,14 @@ public final class Replica implements AutoCloseable {
     }
 
     private CompletableFuture<Bytes> executeMutation(Mutation mutation) {
-if (mutation.arguments().size() < MIN_PREFETCHED_STATEMENTS) { return throttleMutation(mutation); }
-return CompletableFuture.runAsync(() -> stateMachine.prefetchDocuments(List.of(mutation)), workers).thenCompose(done -> throttleMutation(mutation)); }
+        if (mutation.arguments().size() < MIN_PREFETCHED_STATEMENTS) {
+            return throttleMutation(mutation);
+        }
+        return CompletableFuture.runAsync(() -> stateMachine.prefetchDocuments(List.of(mutation)), workers)
+                .thenCompose(done -> throttleMutation(mutation));
+    }
 
-private CompletableFuture<Bytes> throttleMutation(Mutation mutation) {
+    private CompletableFuture<Bytes> throttleMutation(Mutation mutation) {
         long delayNanos =
                 throttle.reserveWrite(mutation, getBehavior().documentWriteLimitPerSecond(), System.nanoTime());
         return Delays.runAfter(rpc.getEventLoops(), delayNanos, () -> batcher.submitMutation(mutation));

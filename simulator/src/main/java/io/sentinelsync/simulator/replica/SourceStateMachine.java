@@ -36,7 +36,9 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
     private final RecentBatches<EventBatch> recentBatches = new RecentBatches<>(RECENT_BATCH_BYTES, batch -> batch);
     private final Executor flushExecutor;
     private volatile SourceStore store;
-    private volatile DocumentPrefetcher prefetcher; private volatile boolean isPrimary; private volatile LogHead head;
+    private volatile DocumentPrefetcher prefetcher;
+    private volatile boolean isPrimary;
+    private volatile LogHead head;
     private Map<String, Long> counters;
     private ChangeLogWriter changeLog;
     private CompletableFuture<Long> runningFlush;
@@ -87,13 +89,22 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
     }
 
     /** Blocks. The primary calls it when a mutation arrives, and a follower when it applies one. */
-void prefetchDocuments(List<Mutation> mutations) { prefetcher.prefetchDocuments(head.state(), mutations); }
+    void prefetchDocuments(List<Mutation> mutations) {
+        prefetcher.prefetchDocuments(head.state(), mutations);
+    }
 
-@Override public void onLeaderReady() { isPrimary = true; }
+    @Override
+    public void onLeaderReady() {
+        isPrimary = true;
+    }
 
-@Override public void onLeadershipLost() { isPrimary = false; }
+    @Override
+    public void onLeadershipLost() {
+        isPrimary = false;
+    }
 
-@Override public long getDurableIndex() {
+    @Override
+    public long getDurableIndex() {
         return head.entryIndex();
     }
 
@@ -107,7 +118,9 @@ void prefetchDocuments(List<Mutation> mutations) { prefetcher.prefetchDocuments(
             var executor = new MutationExecutor(
                     transaction, new Database(transaction, changeLog, seededByName), config.database());
             List<Mutation> mutations = reader.readList(Mutation::readFrom);
-            if (!isPrimary) { prefetchDocuments(mutations); }
+            if (!isPrimary) {
+                prefetchDocuments(mutations);
+            }
             replies.writeList(mutations, (mutation, writer) -> writer.writeBytes(executor.executeMutation(mutation)));
             List<EventBatch> batches = changeLog.finishTransaction(transaction);
             transaction.setCounter(Counters.ENTRY_INDEX, index);
@@ -160,7 +173,8 @@ void prefetchDocuments(List<Mutation> mutations) { prefetcher.prefetchDocuments(
 
     private void openStore() {
         store = new SourceStore(resources, directory);
-        prefetcher = new DocumentPrefetcher(store, seededByName); counters = store.readCounters();
+        prefetcher = new DocumentPrefetcher(store, seededByName);
+        counters = store.readCounters();
         head = createHead(counters, requireNonNullElse(store.readState(), SourceState.createInitial(config)));
         changeLog = new ChangeLogWriter(config, store);
         flushedIndex = head.entryIndex();

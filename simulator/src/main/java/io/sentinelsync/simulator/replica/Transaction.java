@@ -39,7 +39,12 @@ final class Transaction implements AutoCloseable {
     private final DocumentPrefetcher prefetcher;
 
     /** Updates {@code counters} in place; a failed transaction stops the node. */
-    Transaction(SourceStore store, DocumentPrefetcher prefetcher, SourceState state, Map<String, Long> counters, long timeMicros) {
+    Transaction(
+            SourceStore store,
+            DocumentPrefetcher prefetcher,
+            SourceState state,
+            Map<String, Long> counters,
+            long timeMicros) {
         this.store = store;
         this.state = state;
         this.counters = counters;
@@ -83,7 +88,9 @@ final class Transaction implements AutoCloseable {
         setCounter(name, getCounter(name) + increment);
     }
 
-    UpdateStatement parseUpdate(Bytes statement) { return prefetcher.takeUpdate(statement, getTimeMillis()); }
+    UpdateStatement parseUpdate(Bytes statement) {
+        return prefetcher.takeUpdate(statement, getTimeMillis());
+    }
 
     /** Returns the stored value, which is empty for a tombstone, or null if there is none. */
     @Nullable
@@ -136,7 +143,8 @@ final class Transaction implements AutoCloseable {
         if (state.version() != initialVersion) {
             SourceStore.writeState(batch, state);
         }
-        batch.commit(); pendingWrites.keySet().forEach(prefetcher::invalidateValue);
+        batch.commit();
+        pendingWrites.keySet().forEach(prefetcher::invalidateValue);
     }
 
     @Override
