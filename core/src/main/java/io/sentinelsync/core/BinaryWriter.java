@@ -88,6 +88,11 @@ public final class BinaryWriter {
         return writeList(strings, (text, writer) -> writer.writeString(text));
     }
 
+    /** Starts again in the same buffer, which overwrites the results returned so far. */
+    public void clear() {
+        size = 0;
+    }
+
     public int size() {
         return size;
     }

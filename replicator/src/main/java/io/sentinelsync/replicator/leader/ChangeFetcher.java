@@ -129,7 +129,7 @@ final class ChangeFetcher implements Runnable {
     /** Removes delivered slices, waits for more while over the memory limit, and rethrows a slice's failure. */
     private void releaseSlices() {
         while (!pendingSlices.isEmpty()
-                && (pendingSlices.getFirst().delivery().isDone() || pendingBytes > resources.getStageBytes())) {
+                && (pendingSlices.getFirst().delivery().isDone() || pendingBytes > resources.getEvaluationBytes())) {
             PendingSlice slice = pendingSlices.removeFirst();
             slice.delivery().join();
             pendingBytes -= slice.size();

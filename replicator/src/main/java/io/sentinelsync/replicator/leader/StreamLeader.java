@@ -264,7 +264,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
 
     private ResourceLimits updateShare() {
         return context.resources()
-                .updateShare(streamId, stateMachine.getState().head().hasIncompleteSnapshot());
+                .updateShare(streamId, stateMachine.getState().head().hasIncompleteSnapshot(), System.nanoTime());
     }
 
     private synchronized void stopLeader(@Nullable Throwable failure) {

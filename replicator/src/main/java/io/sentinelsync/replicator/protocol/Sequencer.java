@@ -19,6 +19,7 @@ import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -175,6 +176,8 @@ final class Sequencer {
                 operationCount,
                 rejectedDocumentCount,
                 position);
+        // RocksDB inserts sorted keys faster. The sort is stable, so the last change of a key stays last.
+        indexChanges.sort(Comparator.comparing(IndexChange::key));
         var entry = new LogEntry(predecessorHash, progress, answeredRequests, operations, indexChanges);
         answeredRequests = new ArrayList<>();
         operations = new ArrayList<>();

@@ -172,6 +172,7 @@ final class SnapshotScanner {
     /** A lagging cursor delays barriers and so keeps chunks held, which throttles the reads. */
     boolean canStartRead(ResourceLimits limits, long nowNanos) {
         if (activeScans.size() == scans.size()
+                || limits.scanBytes() == 0
                 || !barriers.isObserved(surveyBarrierIndex)
                 || !readFailures.isRetryDue(nowNanos)) {
             return false;

@@ -76,7 +76,7 @@ public final class StreamProtocol {
         this.limits = limits;
         stallTimeoutNanos = settings.stallTimeout().toNanos();
         index = new IndexOverlay(appliedIndex, random.nextLong());
-        index.setCacheBytes(limits.getLocationCacheBytes());
+        index.setCacheBytes(limits.cacheBytes());
         sequencer = new Sequencer(ruleSet, applied.progress(), index);
         log = new LogWriter(applied.head().position().hash(), sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), nowNanos);
@@ -210,7 +210,7 @@ public final class StreamProtocol {
 
     public void setLimits(ResourceLimits newLimits) {
         limits = newLimits;
-        index.setCacheBytes(limits.getLocationCacheBytes());
+        index.setCacheBytes(limits.cacheBytes());
     }
 
     /** Stops new chunk reads while the readers of the log are too far behind. */

@@ -41,7 +41,7 @@ final class RandomScenario {
     Simulation runScenario() {
         RandomGenerator random = loop.getRandom();
         simulation.limits =
-                new ResourceLimits(200L << random.nextInt(8), 4000L << random.nextInt(4), 1 + random.nextInt(4));
+                new ResourceLimits(200L << random.nextInt(8), 4000L << random.nextInt(4), 1 + random.nextInt(4), 512);
         simulation.messageFaultProbability = loop.drawElement(List.of(0.0, 0.01, 0.05));
         source.maxRedeliveredEvents = loop.drawElement(List.of(0, 3, 30));
         source.maxReadLagCommits = loop.drawElement(List.of(0, 5, 100));

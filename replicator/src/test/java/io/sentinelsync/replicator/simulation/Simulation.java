@@ -25,7 +25,7 @@ final class Simulation {
     final List<ModelStream> streams = new ArrayList<>();
 
     /** Small enough that a snapshot takes many chunks and entries. */
-    ResourceLimits limits = new ResourceLimits(1000, 4000, 2);
+    ResourceLimits limits = new ResourceLimits(1000, 4000, 2, 512);
 
     Duration chunkDelay = Duration.ZERO;
     double messageFaultProbability;

@@ -4,15 +4,14 @@ import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.rocks.RocksBatch;
 import io.sentinelsync.cluster.rocks.RocksFamily;
 import io.sentinelsync.core.BinaryWriter;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Groups payloads, given in ID order, into packs. */
 final class PackWriter {
     private final RocksBatch batch;
     private final RocksFamily family;
     private final int packBytes;
-    private final List<PackedPayload> pending = new ArrayList<>();
+    private final BinaryWriter pending = new BinaryWriter();
+    private long lastOpId;
     private int pendingBytes;
     private long totalBytes;
 
@@ -26,17 +25,16 @@ final class PackWriter {
         if (pendingBytes + payload.getSize() > packBytes) {
             finishPack();
         }
-        pending.add(payload);
+        payload.writeTo(pending);
+        lastOpId = payload.opId();
         pendingBytes += payload.getSize();
         totalBytes += payload.getSize();
     }
 
     /** Adds the pending payloads to the batch. */
     void finishPack() {
-        if (!pending.isEmpty()) {
-            var writer = new BinaryWriter(pendingBytes + 16 * pending.size());
-            pending.forEach(payload -> payload.writeTo(writer));
-            batch.put(family, Longs.toByteArray(pending.get(pending.size() - 1).opId()), writer.toArray());
+        if (pendingBytes > 0) {
+            batch.put(family, Longs.toByteArray(lastOpId), pending.toArray());
             pending.clear();
             pendingBytes = 0;
         }
