@@ -10,7 +10,7 @@ import java.time.Duration;
  *
  * @param directory holds one document index per stream, and nothing else
  * @param database the source database, against which rules are compiled
- * @param fetchInterval the minimum time between the reads of a change cursor
+ * @param fetchInterval the minimum time between reads of a change cursor that no request, barrier or backlog waits for
  * @param checkpointInterval the minimum time between checkpoints that no request waits for
  * @param keepaliveInterval the age at which a stream replaces its logged resume token
  * @param stallTimeout how long a barrier can be outstanding before the stream is reported as stalled
@@ -51,7 +51,7 @@ public record ReplicatorSettings(
         return new ReplicatorSettings(
                 directory,
                 database,
-                Duration.ofMillis(5),
+                Duration.ofMillis(20),
                 Duration.ofMillis(50),
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(3),

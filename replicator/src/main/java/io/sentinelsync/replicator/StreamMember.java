@@ -15,6 +15,7 @@ import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.replicator.index.RocksIndex;
+import io.sentinelsync.replicator.leader.FetchPacer;
 import io.sentinelsync.replicator.leader.ReplicatorContext;
 import io.sentinelsync.replicator.leader.StreamLeader;
 import io.sentinelsync.replicator.leader.StreamSource;
@@ -38,6 +39,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     private final StreamStateMachine stateMachine;
     private final StatusReporter statusReporter;
     private final Supplier<StreamSource> source;
+    private final FetchPacer fetchPacer;
     private final FeedPublisher publisher;
     private final ScheduledThreadPoolExecutor executor;
     private volatile @Nullable ReplicatedLog log;
@@ -81,8 +83,13 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         statusReporter = new StatusReporter(stream.id(), context.cluster().getNodeId(), index);
         source = Suppliers.memoize(() -> new StreamSource(context, stream));
         executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + stream.id()));
+        fetchPacer = new FetchPacer(settings.fetchInterval());
         publisher = feedServer.addStream(
-                stream.id(), new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log)));
+                stream.id(),
+                new LogFeedSource(
+                        stateMachine::getFeedHead,
+                        () -> Optional.ofNullable(log),
+                        nonce -> fetchPacer.expectStamp(nonce, System.nanoTime())));
     }
 
     AppliedState getState() {
@@ -107,7 +114,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     StreamLeader createLeader(ReplicatedLog openLog) {
-        return new StreamLeader(context, stream, source.get(), openLog, stateMachine, index, executor);
+        return new StreamLeader(context, stream, source.get(), fetchPacer, openLog, stateMachine, index, executor);
     }
 
     long getIndexBytes() {

@@ -42,6 +42,11 @@ final class FeedProtocol {
             "feed.open", Lane.FEED, new Codec<>(Open::writeTo, Open::readFrom), RpcMethod.ACKNOWLEDGEMENT);
     static final RpcMethod<Update, Boolean> UPDATE = new RpcMethod<>(
             "feed.update", Lane.FEED, new Codec<>(Update::writeTo, Update::readFrom), RpcMethod.ACKNOWLEDGEMENT);
+    static final RpcMethod<Announcement, Boolean> ANNOUNCE = new RpcMethod<>(
+            "feed.announce",
+            Lane.FEED,
+            new Codec<>(Announcement::writeTo, Announcement::readFrom),
+            RpcMethod.ACKNOWLEDGEMENT);
     static final RpcMethod<Push, Boolean> PUSH = new RpcMethod<>(
             "feed.push", Lane.FEED, new Codec<>(Push::writeTo, Push::readFrom), RpcMethod.ACKNOWLEDGEMENT);
 
@@ -72,6 +77,16 @@ final class FeedProtocol {
 
         static MemberState readFrom(BinaryReader reader) {
             return new MemberState(MemberRole.readFrom(reader), reader.readVarLong());
+        }
+    }
+
+    record Announcement(StreamId streamId, long nonce) {
+        void writeTo(BinaryWriter writer) {
+            writer.writeLong(streamId.value()).writeLong(nonce);
+        }
+
+        static Announcement readFrom(BinaryReader reader) {
+            return new Announcement(new StreamId(reader.readLong()), reader.readLong());
         }
     }
 

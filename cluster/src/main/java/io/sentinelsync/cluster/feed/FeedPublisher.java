@@ -105,6 +105,10 @@ public final class FeedPublisher implements AutoCloseable {
         return source.readLatestHead();
     }
 
+    void expectRequest(FeedProtocol.Announcement announcement) {
+        source.expectRequest(announcement.nonce());
+    }
+
     void recordFlush(FlushReport report) {
         flushedIndexes.put(report.nodeId(), report.index());
     }

@@ -133,6 +133,9 @@ final class CheckpointRequests {
 
     private void sendRequest(PendingRequest request) {
         environment.sentinel().requestCheckpoint(router.getRouting().name(), request.userKey, request.nonce);
+        for (StreamId streamId : router.getRouting().getPossibleStreams(request.userKey)) {
+            router.getView(streamId).announceRequest(request.nonce);
+        }
     }
 
     private boolean completeIfDecided(PendingRequest request) {

@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class ChangeFetcher implements Runnable {
     private static final int SLICE_BYTES = 512 << 10;
     private static final int EVENT_OVERHEAD_BYTES = 256;
+    private static final int BACKLOG_EVENT_COUNT = 500;
+    private static final int BACKLOG_BYTES = 256 << 10;
 
     private record PendingSlice(CompletableFuture<Void> delivery, long size) {}
 
@@ -56,11 +57,13 @@ final class ChangeFetcher implements Runnable {
         try (ChangeCursor cursor = source.openCursor(token)) {
             leader.callProtocol((protocol, nowNanos) -> protocol.onCursorOpened(cursorId, nowNanos));
             while (!isStopped) {
-                long nextFetchNanos = System.nanoTime() + resources.getFetchIntervalNanos();
-                dispatchBatch(cursor.fetchBatch(resources.getReplyBytes()));
+                long startNanos = System.nanoTime();
+                List<ChangeEvent> events = cursor.fetchBatch(resources.getReplyBytes());
+                dispatchBatch(events);
                 leader.awaitAppendCapacity(this);
-                // A round trip costs as much CPU as dozens of events, so a busy cursor lets events accumulate.
-                LockSupport.parkNanos(nextFetchNanos - System.nanoTime());
+                if (!suggestsBacklog(events)) {
+                    leader.awaitNextFetch(startNanos);
+                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -103,6 +106,11 @@ final class ChangeFetcher implements Runnable {
         List<StreamEvent> evaluated = source.evaluateEvents(events);
         StreamEvent.prefetchRecords(evaluated, prefetch);
         return evaluated;
+    }
+
+    private static boolean suggestsBacklog(List<ChangeEvent> events) {
+        return events.size() >= BACKLOG_EVENT_COUNT
+                || events.stream().mapToLong(ChangeFetcher::estimateSize).sum() >= BACKLOG_BYTES;
     }
 
     private static int estimateSize(ChangeEvent event) {

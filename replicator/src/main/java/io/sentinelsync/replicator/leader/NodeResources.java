@@ -38,10 +38,6 @@ public final class NodeResources implements AutoCloseable {
         return blockingPool;
     }
 
-    long getFetchIntervalNanos() {
-        return settings.fetchInterval().toNanos();
-    }
-
     Executor getEvaluationPool() {
         return evaluationPool;
     }

@@ -51,6 +51,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     private final ReplicatorContext context;
     private final StreamId streamId;
     private final StreamSource source;
+    private final FetchPacer fetchPacer;
     private final ReplicatedLog log;
     private final StreamStateMachine stateMachine;
     private final ScheduledExecutorService executor;
@@ -68,12 +69,14 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
             ReplicatorContext context,
             StreamRecord stream,
             StreamSource source,
+            FetchPacer fetchPacer,
             ReplicatedLog log,
             StreamStateMachine stateMachine,
             IndexReader index,
             ScheduledExecutorService executor) {
         this.context = context;
         this.source = source;
+        this.fetchPacer = fetchPacer;
         this.log = log;
         this.stateMachine = stateMachine;
         this.executor = executor;
@@ -148,6 +151,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
 
     @Override
     public void requestBarrier(long nonce) {
+        fetchPacer.expectStamp(nonce, System.nanoTime());
         context.sentinel().requestBarrier(streamId, nonce);
     }
 
@@ -210,10 +214,15 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         lastFetchNanos = fetchedAtNanos;
         for (StreamEvent event : events) {
             if (event instanceof StreamEvent.Sentinel sentinel && sentinel.content() instanceof SentinelDocument bump) {
+                fetchPacer.observeBump(bump);
                 context.sentinel().recordDelivery(bump, fetchedAtNanos);
             }
         }
         callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, prefetch, nowNanos));
+    }
+
+    void awaitNextFetch(long lastFetchNanos) throws InterruptedException {
+        fetchPacer.awaitNextFetch(lastFetchNanos);
     }
 
     synchronized void awaitAppendCapacity(ChangeFetcher caller) throws InterruptedException {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class LogFeedSource implements FeedSource {
     private final Supplier<StreamHead> appliedHead;
     private final Supplier<Optional<ReplicatedLog>> openLog;
+    private final LongConsumer requestListener;
 
     /** {@code openLog} is empty until the log has been opened. */
-    public LogFeedSource(Supplier<StreamHead> appliedHead, Supplier<Optional<ReplicatedLog>> openLog) {
+    public LogFeedSource(
+            Supplier<StreamHead> appliedHead, Supplier<Optional<ReplicatedLog>> openLog, LongConsumer requestListener) {
         this.appliedHead = appliedHead;
         this.openLog = openLog;
+        this.requestListener = requestListener;
+    }
+
+    @Override
+    public void expectRequest(long nonce) {
+        requestListener.accept(nonce);
     }
 
     @Override
