@@ -54,8 +54,8 @@ Fault to the first commit of each new leader, twelve groups at 100 entries/s, th
 | SIGSTOP | median 672, max 1,482 ms | median 491, max 563 ms |
 | kill -9 | median 598, max 839 ms | median 535, max 1,480 ms |
 
-Two of the last cell's 26 elections exceeded 1 s, when both survivors were JVMs that had just started; the cause was not
-diagnosed. With 200 ms added to the leader's syncs, a new leader committed after 743 to 879 ms.
+Two of the last cell's 26 elections exceeded 1 s, when both survivors were JVMs that had just started; [library-review.md](library-review.md)
+has two causes. With 200 ms added to the leader's syncs, a new leader committed after 743 to 879 ms.
 
 The first watchdog compared the leader's disk with the fastest follower's, and handed over by chance when bulk load saturated
 all disks. It now needs the leader to be behind all followers, one of which answers within 100 ms (613 ms in one repeat).
