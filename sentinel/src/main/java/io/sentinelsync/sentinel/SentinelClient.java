@@ -15,6 +15,6 @@ public interface SentinelClient {
     /** Starts a new epoch unless {@code epoch} has already been replaced. The next bump then repairs the sentinel. */
     void reportDamage(long epoch, String reason);
 
-    /** Reports, for metrics only, that a cursor of this node fetched {@code bump}. */
-    default void recordDelivery(SentinelDocument bump, long fetchedAtNanos) {}
+    /** Reports, for metrics only, that a stream of this node has fetched a {@code stamp} that concerns it. */
+    default void recordDelivery(Stamp stamp, long fetchedAtNanos) {}
 }

@@ -23,6 +23,7 @@ import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.ResumeToken;
 import java.security.SecureRandom;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
 
     private final ReplicatorContext context;
     private final StreamId streamId;
+    private final String ruleSet;
     private final StreamSource source;
     private final FetchPacer fetchPacer;
     private final ReplicatedLog log;
@@ -81,6 +83,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         this.stateMachine = stateMachine;
         this.executor = executor;
         streamId = stream.id();
+        ruleSet = stream.ruleSet();
         MeterRegistry registry = context.cluster().getMeterRegistry();
         evaluationTimer = ConfirmationStage.EVALUATION.registerTimer(registry);
         raftTimer = ConfirmationStage.RAFT.registerTimer(registry);
@@ -215,7 +218,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         for (StreamEvent event : events) {
             if (event instanceof StreamEvent.Sentinel sentinel && sentinel.content() instanceof SentinelDocument bump) {
                 fetchPacer.observeBump(bump);
-                context.sentinel().recordDelivery(bump, fetchedAtNanos);
+                recordDeliveries(bump, fetchedAtNanos);
             }
         }
         callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, prefetch, nowNanos));
@@ -228,6 +231,19 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     synchronized void awaitAppendCapacity(ChangeFetcher caller) throws InterruptedException {
         while (!caller.isStopped() && !protocol.hasAppendCapacity()) {
             wait();
+        }
+    }
+
+    private void recordDeliveries(SentinelDocument bump, long fetchedAtNanos) {
+        for (Stamp.Barrier barrier : bump.barriers()) {
+            if (barrier.streamId().equals(streamId)) {
+                context.sentinel().recordDelivery(barrier, fetchedAtNanos);
+            }
+        }
+        for (Stamp.CheckpointRequest request : bump.requests()) {
+            if (request.ruleSet().equals(ruleSet)) {
+                context.sentinel().recordDelivery(request, fetchedAtNanos);
+            }
         }
     }
 

@@ -3,9 +3,7 @@ package io.sentinelsync.sentinel.service;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.Timer;
-import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -40,16 +38,14 @@ final class DeliveryTimer {
         }
     }
 
-    /** Keeps the samples, because every cursor of this node fetches {@code bump}. */
-    synchronized void recordDelivery(SentinelDocument bump, long fetchedAtNanos) {
-        for (Stamp stamp : Iterables.<Stamp>concat(bump.barriers(), bump.requests())) {
-            Sample sample = samples.get(stamp);
-            if (sample != null) {
-                long roundTripNanos = fetchedAtNanos - sample.sentAtNanos();
-                // The event can precede the write's acknowledgement.
-                sample.writerTime()
-                        .thenAccept(time -> timer.record(Math.max(0, roundTripNanos - time.toNanos()), NANOSECONDS));
-            }
+    /** Keeps the samples, because several streams of this node can await {@code stamp}. */
+    synchronized void recordDelivery(Stamp stamp, long fetchedAtNanos) {
+        Sample sample = samples.get(stamp);
+        if (sample != null) {
+            long roundTripNanos = fetchedAtNanos - sample.sentAtNanos();
+            // The event can precede the write's acknowledgement.
+            sample.writerTime()
+                    .thenAccept(time -> timer.record(Math.max(0, roundTripNanos - time.toNanos()), NANOSECONDS));
         }
     }
 }

@@ -16,7 +16,6 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelClient;
-import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.WriterRouter;
@@ -95,8 +94,8 @@ public final class SentinelService implements SentinelClient, AutoCloseable {
     }
 
     @Override
-    public void recordDelivery(SentinelDocument bump, long fetchedAtNanos) {
-        deliveryTimer.recordDelivery(bump, fetchedAtNanos);
+    public void recordDelivery(Stamp stamp, long fetchedAtNanos) {
+        deliveryTimer.recordDelivery(stamp, fetchedAtNanos);
     }
 
     /** Returns the node to which this node sends its stamps. */
