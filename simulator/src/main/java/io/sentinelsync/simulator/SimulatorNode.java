@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 
 /** One running node: a router, the control port and, on a voter, a replica. */
 public final class SimulatorNode implements AutoCloseable {
-    private static final int RPC_THREAD_COUNT = 2;
+    private static final int RPC_THREAD_COUNT = 4;
     private static final int WIRE_THREAD_COUNT = 2;
     private static final int MAX_CONCURRENT_READS = 1024;
 

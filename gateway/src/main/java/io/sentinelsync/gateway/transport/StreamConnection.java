@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.transport;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Ints;
 import io.netty.channel.Channel;
@@ -36,6 +37,9 @@ abstract class StreamConnection implements SessionOutput {
     private static final int MAX_INLINE_LIVE_BYTES = 128 * 1024;
     private static final long MIN_KEEPALIVE_MILLIS = 12_000;
     private static final long MAX_KEEPALIVE_MILLIS = 22_000;
+    /** Until the token has this long left, any line serves as a keepalive. */
+    private static final int EXPIRY_NOTICE_SECONDS = 60;
+
     /** Keepalives that are due in the same slot share one wake-up of the event loop. */
     private static final long TIMER_SLOT_MILLIS = 20;
 
@@ -54,7 +58,7 @@ abstract class StreamConnection implements SessionOutput {
     private final WriteScheduler writeScheduler;
     private final long expiresAtMillis;
     private final AtomicInteger unsentBytes = new AtomicInteger();
-    private volatile long progressAtNanos;
+    private volatile long progressAtNanos = System.nanoTime();
     /** Guarded by this object's monitor. */
     private @Nullable Batch queuedBatch;
 
@@ -222,14 +226,16 @@ abstract class StreamConnection implements SessionOutput {
         if (!isStarted && channel.isActive()) {
             isStarted = true;
             writeResponseStart();
-            scheduleKeepalive();
+            scheduleKeepalive(0);
         }
     }
 
     /** The interval is random, so that tablets which connected together spread out. It is below the SDKs' 30 s refresh margin. */
-    private void scheduleKeepalive() {
+    private void scheduleKeepalive(long silentMillis) {
         long nowMillis = System.currentTimeMillis();
-        long dueMillis = nowMillis + ThreadLocalRandom.current().nextLong(MIN_KEEPALIVE_MILLIS, MAX_KEEPALIVE_MILLIS);
+        long dueMillis = nowMillis
+                - silentMillis
+                + ThreadLocalRandom.current().nextLong(MIN_KEEPALIVE_MILLIS, MAX_KEEPALIVE_MILLIS);
         dueMillis = Math.min(dueMillis - dueMillis % TIMER_SLOT_MILLIS, expiresAtMillis);
         keepaliveTimer = channel.eventLoop().schedule(this::sendKeepalive, dueMillis - nowMillis, MILLISECONDS);
     }
@@ -237,9 +243,14 @@ abstract class StreamConnection implements SessionOutput {
     private void sendKeepalive() {
         int remainingSeconds =
                 Ints.saturatedCast(Math.max(0, MILLISECONDS.toSeconds(expiresAtMillis - System.currentTimeMillis())));
+        long silentMillis = NANOSECONDS.toMillis(System.nanoTime() - progressAtNanos);
+        if (remainingSeconds > EXPIRY_NOTICE_SECONDS && silentMillis < MIN_KEEPALIVE_MILLIS - TIMER_SLOT_MILLIS) {
+            scheduleKeepalive(silentMillis);
+            return;
+        }
         sendLines(List.of(new SyncLine.TokenExpiry(remainingSeconds)), Priority.LIVE);
         if (remainingSeconds > 0) {
-            scheduleKeepalive();
+            scheduleKeepalive(0);
         } else {
             isExpired = true;
             requireNonNull(session).close();

@@ -165,17 +165,20 @@ public final class Replica implements AutoCloseable {
     private CompletableFuture<LogResponse> pollEvents(LogRequest request) {
         long afterIndex = request.afterIndex();
         return waiters.awaitHead(stateMachine::getHead, head -> head.commitIndex() > afterIndex)
-                .thenCompose(done -> {
-                    LogHead head = stateMachine.getHead();
-                    List<EventBatch> recent = stateMachine.findRecentBatches(afterIndex);
-                    if (!recent.isEmpty() || head.commitIndex() <= afterIndex || head.truncatedIndex() > afterIndex) {
-                        return CompletableFuture.completedFuture(LogResponse.create(request, head, recent));
-                    }
-                    return CompletableFuture.supplyAsync(
-                            () -> LogResponse.create(
-                                    request, head, stateMachine.getStore().readEvents(afterIndex)),
-                            workers);
-                });
+                // On a worker, because the completing thread also encodes and compresses the response.
+                .thenApplyAsync(
+                        done -> {
+                            LogHead head = stateMachine.getHead();
+                            List<EventBatch> recent = stateMachine.findRecentBatches(afterIndex);
+                            boolean needsDisk = recent.isEmpty()
+                                    && head.commitIndex() > afterIndex
+                                    && head.truncatedIndex() <= afterIndex;
+                            return LogResponse.create(
+                                    request,
+                                    head,
+                                    needsDisk ? stateMachine.getStore().readEvents(afterIndex) : recent);
+                        },
+                        workers);
     }
 
     private OverlayPage readPage(PageRequest request) {
