@@ -144,7 +144,8 @@ final class LeaderTerm implements AutoCloseable {
         current.callProtocol((protocol, nowNanos) -> {
             protocol.observeRuleSet(floorId, 0);
             protocol.setSuspension(checkDiskQuota());
-            protocol.setScansPaused(isStorageLagging);
+            // The seal can wait for a scan, and storage that has lost every copy never catches up.
+            protocol.setScansPaused(isStorageLagging && !isSealRequested);
             // The head of a sealed stream becomes the rule set's floor, so it must not be from before a lost suffix.
             if (isSealRequested
                     && (!log.isRecoveryUnverified() || member.getState().head().checkpointId() == 0)) {

@@ -31,9 +31,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -133,10 +135,7 @@ class ReplicatorServiceIT {
         assertThat(resnapshotted.counters().operationCount()).isEqualTo(documentCount);
         waitForEvent(ReplicatorError.RESNAPSHOT_REQUESTED);
 
-        getMetadata()
-                .update((snapshot, changes) ->
-                        changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM.withSealRequested()))
-                .join();
+        requestSeal();
         waitForState(StreamState.RETIRED);
         assertThatThrownBy(createClient().requestResnapshot(STREAM_ID)::join)
                 .matches(failure -> ServiceException.hasCode(failure, ReplicatorError.STREAM_RETIRED));
@@ -182,7 +181,38 @@ class ReplicatorServiceIT {
         waitForEvent(ReplicatorError.STREAM_STALLED);
     }
 
+    @Test
+    void sealsAfterFullOutageDuringResnapshotAlthoughStorageNeverCatchesUp() {
+        long maxLogBytes = 100_000;
+        startStream(maxLogBytes, Long.MAX_VALUE);
+        waitForState(StreamState.STREAMING);
+        writeOrder(1, "ana", Arrays.toString(new Random(1).longs(20_000).toArray()));
+        readOperations(1);
+        nodes.values().forEach(node -> node.isSourceReachable = false);
+        createClient().requestResnapshot(STREAM_ID).join();
+        nodes.values().forEach(ReplicatorNode::close);
+        cluster.stopNodes(0, 1, 2);
+        cluster.startNodes(0, 1, 2);
+        startStream(maxLogBytes, Long.MAX_VALUE);
+        waitForState(StreamState.RESNAPSHOTTING);
+
+        requestSeal();
+
+        assertThat(waitForState(StreamState.RETIRED).checkpointId()).isPositive();
+    }
+
+    private void requestSeal() {
+        getMetadata()
+                .update((snapshot, changes) ->
+                        changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM.withSealRequested()))
+                .join();
+    }
+
     private void startStream(long diskQuotaBytes) {
+        startStream(1L << 32, diskQuotaBytes);
+    }
+
+    private void startStream(long maxLogBytes, long diskQuotaBytes) {
         for (int index = 0; index < 3; index++) {
             var defaults = ReplicatorSettings.createDefault(
                     cluster.getDataDirectory(index).resolve("streams"), database);
@@ -196,7 +226,7 @@ class ReplicatorServiceIT {
                     defaults.collectionPollInterval(),
                     defaults.memoryBytes(),
                     defaults.threadCount(),
-                    defaults.maxLogBytes(),
+                    maxLogBytes,
                     diskQuotaBytes);
             nodes.put(index, new ReplicatorNode(cluster.getNode(index), mongo.getUri(), settings));
         }
