@@ -109,7 +109,9 @@ final class CheckpointRequests {
         Duration timeout = environment.limits().checkpointRequestTimeout();
         for (Iterator<PendingRequest> iterator = requestsByNonce.values().iterator(); iterator.hasNext(); ) {
             PendingRequest request = iterator.next();
-            if (nowNanos - request.createdAtNanos >= timeout.toNanos()) {
+            if (request.answer.isDone()) {
+                iterator.remove();
+            } else if (nowNanos - request.createdAtNanos >= timeout.toNanos()) {
                 iterator.remove();
                 request.answer.completeExceptionally(GatewayError.CHECKPOINT_REQUEST_TIMEOUT.createException(
                         "streams=%s did not commit the checkpoint request within %d ms. The edit stays unconfirmed; retry the request."

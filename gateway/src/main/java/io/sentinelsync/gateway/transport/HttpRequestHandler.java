@@ -167,13 +167,21 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     private void answerCheckpointRequest(
             HttpRequest request, Caller caller, String field, boolean isSeed, long arrivedAtNanos) {
         context.connections().checkClusterReachable();
-        continueOnLoop(
-                request, caller.hub().requestCheckpoint(caller.user().computeUserKey(), isSeed), checkpointId -> {
-                    if (!isSeed) {
-                        context.metrics().recordConfirmation(arrivedAtNanos);
-                    }
-                    sendJson(request, Map.of("data", Map.of(field, checkpointId.toString())));
-                });
+        CompletableFuture<Long> answer =
+                caller.hub().requestCheckpoint(caller.user().computeUserKey(), isSeed);
+        // During an outage, every retry of a tablet would otherwise stay pending and be resent until its own timeout.
+        ChannelFutureListener abandonment =
+                closed -> answer.completeExceptionally(GatewayError.CHECKPOINT_REQUEST_TIMEOUT.createException(
+                        "The client closed its connection before the answer."));
+        channel.closeFuture().addListener(abandonment);
+        answer.whenCompleteAsync(
+                (checkpointId, failure) -> channel.closeFuture().removeListener(abandonment), channel.eventLoop());
+        continueOnLoop(request, answer, checkpointId -> {
+            if (!isSeed) {
+                context.metrics().recordConfirmation(arrivedAtNanos);
+            }
+            sendJson(request, Map.of("data", Map.of(field, checkpointId.toString())));
+        });
     }
 
     private <T> void continueOnLoop(HttpRequest request, CompletableFuture<T> future, Consumer<T> action) {

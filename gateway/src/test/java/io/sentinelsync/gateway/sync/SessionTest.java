@@ -195,6 +195,18 @@ class SessionTest {
     }
 
     @Test
+    void dropsAbandonedRequest() {
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        simulation.advanceTime(200);
+        assertThat(simulation.hubs).anyMatch(hub -> hub.getStatus().pendingRequestCount() == 1);
+
+        answer.cancel(false);
+        simulation.advanceTime(200);
+
+        assertThat(simulation.hubs).allMatch(hub -> hub.getStatus().pendingRequestCount() == 0);
+    }
+
+    @Test
     void failsRequestAfterTimeout() {
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
         simulation.advanceTime(19_000);

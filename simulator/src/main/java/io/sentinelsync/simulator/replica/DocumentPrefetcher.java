@@ -87,7 +87,7 @@ final class DocumentPrefetcher {
             values.clear();
             updates.clear();
         }
-        if (mutation.kind() == Mutation.Kind.UPDATE && value.length() > 0) {
+        if (mutation.kind() == Mutation.Kind.UPDATE && value.length() > 0 && !updates.containsKey(statement)) {
             try {
                 var update = new UpdateStatement(statement, 0);
                 if (!update.fields.getDocument("u").containsKey("$currentDate")) {

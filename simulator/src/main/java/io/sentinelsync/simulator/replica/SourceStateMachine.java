@@ -28,6 +28,9 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
     private static final long RECENT_BATCH_BYTES = 16 << 20;
     private static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    /** An entry this large means a backlog, during which prefetched documents may have been evicted. */
+    private static final int MIN_BACKLOG_ENTRY_BYTES = 256 << 10;
+
     private final SimulatorConfig config;
     private final Map<String, SeededDocuments> seededByName;
     private final Path directory;
@@ -118,7 +121,7 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
             var executor = new MutationExecutor(
                     transaction, new Database(transaction, changeLog, seededByName), config.database());
             List<Mutation> mutations = reader.readList(Mutation::readFrom);
-            if (!isPrimary) {
+            if (!isPrimary || entry.length() >= MIN_BACKLOG_ENTRY_BYTES) {
                 prefetchDocuments(mutations);
             }
             replies.writeList(mutations, (mutation, writer) -> writer.writeBytes(executor.executeMutation(mutation)));
