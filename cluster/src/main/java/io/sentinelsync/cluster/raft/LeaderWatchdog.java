@@ -21,6 +21,12 @@ final class LeaderWatchdog {
     private int ticksWithoutQuorum;
     private int faultScore;
     private long previousFollowerIndex = -1;
+    private long previousFlushIndex = -1;
+    private boolean isBulkLoading;
+
+    void setBulkLoading(boolean isBulkLoading) {
+        this.isBulkLoading = isBulkLoading;
+    }
 
     /** {@code followerIndex} is the index that all responsive followers have synced, or -1. */
     Action recordSample(boolean hasQuorum, boolean reachable, long flushIndex, long followerIndex) {
@@ -28,6 +34,10 @@ final class LeaderWatchdog {
         faultScore = !reachable || flushIndex < previousFollowerIndex
                 ? faultScore + FAULT_PENALTY
                 : Math.max(0, faultScore - 1);
+        if (isBulkLoading && reachable && flushIndex > previousFlushIndex) {
+            faultScore = 0;
+        }
+        previousFlushIndex = flushIndex;
         previousFollowerIndex = followerIndex;
         if (ticksWithoutQuorum < MAX_TICKS_WITHOUT_QUORUM && faultScore < MAX_FAULT_SCORE) {
             return Action.NONE;

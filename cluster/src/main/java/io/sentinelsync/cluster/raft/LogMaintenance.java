@@ -62,6 +62,7 @@ final class LogMaintenance {
         member.setReplicatedIndex(lowestIndex);
         // When load saturates every disk, the leader is behind by chance and no follower would do better.
         long followerIndex = hasFastFollower ? slowestFollowerIndex : -1;
+        watchdog.setBulkLoading(member.getGroup().getStateMachine().isBulkLoading());
         switch (watchdog.recordSample(
                 2 * responsiveCount > voterCount, reachable || voterCount == 1, flushIndex, followerIndex)) {
             case NONE -> {}

@@ -57,4 +57,9 @@ public interface LogStateMachine {
     default boolean needsPromptFollowerApply() {
         return false;
     }
+
+    /** Returns true while only throughput matters. The leader then hands over for a stopped disk, but not a slow one. Must not block. */
+    default boolean isBulkLoading() {
+        return false;
+    }
 }

@@ -22,6 +22,13 @@ class LeaderWatchdogTest {
     }
 
     @Test
+    void handsOverDuringBulkLoadOnlyWhenTheDiskStops() {
+        watchdog.setBulkLoading(true);
+        assertThat(recordSamples(100, tick -> tick - tick % 4 - 4)).containsOnly(LeaderWatchdog.Action.NONE);
+        assertThat(recordSamples(12, tick -> 0)).containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
+    }
+
+    @Test
     void handsOverWhenNoNodeCanCallTheLeader() {
         assertThat(Stream.generate(() -> watchdog.recordSample(true, false, 0, 0))
                         .limit(10))

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 /** The threads and the memory that the streams of a node share. Memory is divided, so no stream waits for another. */
 public final class NodeResources implements AutoCloseable {
     private static final long SCAN_TIME_SLICE_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long MAX_APPEND_BYTES = 16 << 20;
+    private static final long MAX_APPEND_BYTES = 32 << 20;
     private static final long MAX_EVALUATION_BYTES = 8 << 20;
     private static final long MAX_REPLY_BYTES = 3_500_000;
 

@@ -138,6 +138,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     }
 
     @Override
+    public boolean isBulkLoading() {
+        return feedHead.hasIncompleteSnapshot();
+    }
+
+    @Override
     public void onLeaderReady() {
         owner.onLeadershipChanged(true);
     }

@@ -79,8 +79,8 @@ public final class BucketStore implements AutoCloseable {
                 commitPartitions(batch, partitions.withSnapshotEnd(head.lastOpId()));
             }
             var writer = new EntryWriter(batch, partitions, limits);
-            entry.operations().forEach(writer::addOperation);
-            Collection<BucketKeys> sampledBuckets = writer.finishEntry(packLog);
+
+            Collection<BucketKeys> sampledBuckets = writer.writeOperations(entry.operations(), packLog);
             HEAD.writeValue(batch, entry.head());
             batch.commit();
             head = entry.head();

@@ -1,25 +1,31 @@
 package io.sentinelsync.storage.engine;
 
+import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.rocks.RocksBatch;
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Operation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** Adds the operations of one feed entry to a batch, without reading the database. */
 final class EntryWriter {
+    /** From this size, which only a snapshot or a backlog reaches, a second thread builds the tails. */
+    private static final int MIN_PARALLEL_OPERATION_COUNT = 1024;
+
     private record Tail(BucketKeys keys, BinaryWriter records) {}
 
     private final RocksBatch batch;
     private final PartitionState partitions;
     private final int sampleInterval;
-    private final Map<String, Tail> tails = new HashMap<>();
     private final Map<String, BucketKeys> sampledBuckets = new HashMap<>();
-    private final List<PackedPayload> packedPayloads = new ArrayList<>();
 
     EntryWriter(RocksBatch batch, PartitionState partitions, EngineLimits limits) {
         this.batch = batch;
@@ -27,39 +33,60 @@ final class EntryWriter {
         sampleInterval = limits.tailEntryCount();
     }
 
-    void addOperation(Operation operation) {
-        Tail tail = tails.computeIfAbsent(
-                operation.bucket(),
-                bucket -> new Tail(new BucketKeys(bucket), new BinaryWriter(IndexEntry.ENCODED_BYTES)));
-        int partition = tail.keys().getPartition();
-        long opId = operation.opId();
-        if (!partitions.acceptsOperation(partition, opId)) {
-            return;
-        }
-        IndexEntry entry = IndexEntry.fromOperation(operation);
-        BucketHead.writeTailRecord(entry, tail.records());
-        if (!entry.isRemove() && partitions.isPacked(partition, opId)) {
-            packedPayloads.add(new PackedPayload(opId, partition, operation.rowKey(), operation.data()));
-        } else if (!entry.isRemove()) {
-            batch.put(Families.PAYLOADS, tail.keys().getPayloadKey(opId), PayloadReader.encodeUnpacked(operation));
-        }
-        if (new SplittableRandom(opId).nextInt(sampleInterval) == 0 && partitions.isComplete(partition)) {
-            sampledBuckets.put(operation.bucket(), tail.keys());
-        }
-    }
-
     /**
      * Returns the buckets whose tail length the caller should check. Sampling bounds tails without a read per operation
      * or a counter per bucket.
      */
-    Collection<BucketKeys> finishEntry(PackLog packLog) {
-        packLog.appendPayloads(batch, packedPayloads);
-        for (Tail tail : tails.values()) {
-            if (tail.records().size() > 0) {
-                batch.merge(
-                        Families.HEADS, tail.keys().getHeadKey(), tail.records().toArray());
-            }
+    Collection<BucketKeys> writeOperations(List<Operation> operations, PackLog packLog) {
+        CompletableFuture<List<Tail>> tails = operations.size() < MIN_PARALLEL_OPERATION_COUNT
+                ? CompletableFuture.completedFuture(buildTails(operations))
+                : CompletableFuture.supplyAsync(() -> buildTails(operations));
+        writePayloads(operations, packLog);
+        for (Tail tail : tails.join()) {
+            batch.merge(Families.HEADS, tail.keys().getHeadKey(), tail.records().toArray());
         }
         return sampledBuckets.values();
+    }
+
+    private void writePayloads(List<Operation> operations, PackLog packLog) {
+        List<PackedPayload> packedPayloads = new ArrayList<>();
+        for (Operation operation : operations) {
+            int partition = Buckets.getPartition(operation.bucket());
+            long opId = operation.opId();
+            if (operation.kind() != Operation.Kind.PUT || !partitions.acceptsOperation(partition, opId)) {
+                continue;
+            }
+            if (partitions.isPacked(partition, opId)) {
+                packedPayloads.add(new PackedPayload(opId, partition, operation.rowKey(), operation.data()));
+            } else {
+                batch.put(
+                        Families.PAYLOADS,
+                        new BucketKeys(operation.bucket()).getPayloadKey(opId),
+                        PayloadReader.encodeUnpacked(operation));
+            }
+        }
+        packLog.appendPayloads(batch, packedPayloads);
+    }
+
+    /** Returns the tails in key order, in which RocksDB inserts them faster. */
+    private List<Tail> buildTails(List<Operation> operations) {
+        Map<String, Tail> tails = Maps.newHashMapWithExpectedSize(operations.size());
+        for (Operation operation : operations) {
+            Tail tail = tails.computeIfAbsent(
+                    operation.bucket(),
+                    bucket -> new Tail(new BucketKeys(bucket), new BinaryWriter(IndexEntry.ENCODED_BYTES)));
+            int partition = tail.keys().getPartition();
+            if (partitions.acceptsOperation(partition, operation.opId())) {
+                BucketHead.writeTailRecord(IndexEntry.fromOperation(operation), tail.records());
+                if (new SplittableRandom(operation.opId()).nextInt(sampleInterval) == 0
+                        && partitions.isComplete(partition)) {
+                    sampledBuckets.put(operation.bucket(), tail.keys());
+                }
+            }
+        }
+        return tails.values().stream()
+                .filter(tail -> tail.records().size() > 0)
+                .sorted(Comparator.comparing(tail -> tail.keys().getHeadKey(), Arrays::compareUnsigned))
+                .toList();
     }
 }
