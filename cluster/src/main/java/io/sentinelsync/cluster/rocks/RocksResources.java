@@ -27,13 +27,14 @@ import org.rocksdb.WriteBufferManager;
 public final class RocksResources implements AutoCloseable {
     private static final long MIB = 1 << 20;
     public static final int MAX_OPEN_FILES_PER_DATABASE = 128;
-    private static final int BACKGROUND_THREAD_COUNT =
-            Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+    /** Compactions run for minutes after a snapshot, so they may take only half of the cores. */
+    private static final int COMPACTION_THREAD_COUNT =
+            Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
 
     static {
         loadNativeLibrary();
-        Env.getDefault().setBackgroundThreads(BACKGROUND_THREAD_COUNT, Priority.LOW);
-        Env.getDefault().setBackgroundThreads(Math.max(2, BACKGROUND_THREAD_COUNT / 2), Priority.HIGH);
+        Env.getDefault().setBackgroundThreads(COMPACTION_THREAD_COUNT, Priority.LOW);
+        Env.getDefault().setBackgroundThreads(Math.max(2, COMPACTION_THREAD_COUNT / 2), Priority.HIGH);
     }
 
     private final LRUCache cache;
@@ -56,7 +57,7 @@ public final class RocksResources implements AutoCloseable {
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setWriteBufferManager(writeBufferManager)
-                .setMaxBackgroundJobs(BACKGROUND_THREAD_COUNT)
+                .setMaxBackgroundJobs(Math.max(2, COMPACTION_THREAD_COUNT))
                 .setMaxOpenFiles(MAX_OPEN_FILES_PER_DATABASE)
                 .setTableCacheNumshardbits(2)
                 .setMaxFileOpeningThreads(2)

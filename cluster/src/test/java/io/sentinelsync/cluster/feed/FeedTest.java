@@ -41,6 +41,7 @@ class FeedTest {
             new SimpleMeterRegistry());
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private final List<String> events = new CopyOnWriteArrayList<>();
+    private final List<Long> announcedNonces = new CopyOnWriteArrayList<>();
     private volatile NodeId leader = new NodeId("a");
 
     @AfterEach
@@ -58,6 +59,17 @@ class FeedTest {
         commitEntry(StreamState.STREAMING, "x");
 
         waitForEvents("gap 1", "subscribed [x] 1", "x 3");
+    }
+
+    @Test
+    void passesAnnouncedRequestToMember() {
+        commitEntry(StreamState.STREAMING, "x");
+        BucketFeed feed = client.subscribeBuckets(STREAM, executor, new RecordingListener());
+        waitForEvents("gap 1");
+
+        executor.execute(() -> feed.announceRequest(42));
+
+        await().until(() -> announcedNonces.equals(List.of(42L)));
     }
 
     @Test
@@ -207,6 +219,11 @@ class FeedTest {
 
         FakeMember(String name) {
             publisher = new FeedServer(new NodeId(name), rpc, () -> 0).addStream(STREAM, this);
+        }
+
+        @Override
+        public void expectRequest(long nonce) {
+            announcedNonces.add(nonce);
         }
 
         void appendEntry(StreamState state, String bucket) {
