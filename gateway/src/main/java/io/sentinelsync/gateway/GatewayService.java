@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
 
 /** A node's tablet endpoint. It follows the rule sets in metadata. Thread-safe; only start and close block. */
 public final class GatewayService implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayService.class);
 
     private final ClusterContext cluster;
     private final GatewayThreads threads;
@@ -262,11 +262,10 @@ public final class GatewayService implements AutoCloseable {
         if (isIsolated) {
             ServiceException failure = GatewayError.GATEWAY_UNAVAILABLE.createException(
                     "This node cannot reach its cluster. Retry at another node.");
-            LOGGER.warn(
-                    "[{}] This node cannot reach its cluster and sends its tablets to other nodes.", failure.getCode());
+            LOG.warn("{}: This node cannot reach its cluster and sends its tablets to other nodes.", failure.getCode());
             hubs.values().forEach(hub -> hub.failRequests(failure));
         } else {
-            LOGGER.info("This node reaches its cluster again and accepts tablets.");
+            LOG.info("This node reaches its cluster again and accepts tablets.");
         }
     }
 

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * executor.
  */
 final class LeaderTerm implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
     private static final long SUPERVISION_PERIOD_MILLIS = 250;
     private static final int PERIODS_PER_RULE_SET_PROBE = 4;
     private static final long HANDOVER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
@@ -204,8 +204,7 @@ final class LeaderTerm implements AutoCloseable {
             cluster.reportFatalError(cause);
         } else if (!ServiceException.hasCode(cause, RaftError.NOT_LEADER) && log.isLeader()) {
             if (failure == null) {
-                LOGGER.error(
-                        "{}: The leader of streamId={} restarts.", ReplicatorError.STREAM_FAILED, stream.id(), cause);
+                LOG.error("{}: The leader of streamId={} restarts.", ReplicatorError.STREAM_FAILED, stream.id(), cause);
             }
             failure = Reason.of(
                     ReplicatorError.STREAM_FAILED, "The stream's leader failed and restarts from the log: " + cause);

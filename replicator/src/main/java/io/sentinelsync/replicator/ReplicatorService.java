@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs this node's members of the streams that metadata places on it, and deletes the files of all others. */
 public final class ReplicatorService implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatorService.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatorService.class);
     private static final long METADATA_GROUP_ID = 0;
 
     private final ReplicatorContext context;
@@ -199,7 +199,7 @@ public final class ReplicatorService implements AutoCloseable {
         cluster.getRaftHost().deleteLog(streamId.value());
         RocksStore.deleteDirectory(getDirectory(streamId));
         storedStreams.remove(streamId);
-        LOGGER.info("Deleted the log and the document index of streamId={}.", streamId);
+        LOG.info("Deleted the log and the document index of streamId={}.", streamId);
     }
 
     private void closeMember(StreamId streamId) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** A simulator cluster in this JVM, on free loopback ports, for tests. It records the standard fields of commits. */
 public final class EmbeddedSimulator implements AutoCloseable {
     public static final String DATABASE = "app";
-    private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedSimulator.class);
+    private static final Logger LOG = LoggerFactory.getLogger(EmbeddedSimulator.class);
 
     private final List<SimulatorConfig.Node> nodes;
     private final Function<NodeId, SimulatorConfig> configFactory;
@@ -84,7 +84,7 @@ public final class EmbeddedSimulator implements AutoCloseable {
                 nodeId,
                 SimulatorNode.start(
                         configFactory.apply(nodeId),
-                        failure -> LOGGER.error("Simulator node={} failed.", nodeId, failure)));
+                        failure -> LOG.error("Simulator node={} failed.", nodeId, failure)));
     }
 
     public void stopNode(NodeId nodeId) {

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one simulator node until the process is terminated. Termination needs no cleanup: the Raft log is durable. */
 public final class SimulatorMain {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SimulatorMain.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatorMain.class);
 
     private SimulatorMain() {}
 
@@ -25,7 +25,7 @@ public final class SimulatorMain {
             SimulatorConfig config =
                     Json.decode(Bytes.wrap(Files.readAllBytes(Path.of(arguments[0]))), SimulatorConfig.class);
             SimulatorNode.start(config, SimulatorMain::haltProcess);
-            LOGGER.info(
+            LOG.info(
                     "Simulator node={} accepts drivers on {}.",
                     config.nodeId(),
                     config.findLocalNode().wireAddress());
@@ -37,7 +37,7 @@ public final class SimulatorMain {
     }
 
     private static void haltProcess(Throwable failure) {
-        LOGGER.error("The simulator node stops after a fatal error.", failure);
+        LOG.error("The simulator node stops after a fatal error.", failure);
         Runtime.getRuntime().halt(1);
     }
 }

@@ -16,7 +16,7 @@ public interface BucketFeed extends AutoCloseable {
     /** Reverts one {@link #prioritizeUser}. */
     void releaseUser(long userKey);
 
-    /** Tells the member, best effort, that a checkpoint request is on its way, so that it reads the source promptly. */
+    /** Notifies the member, best effort, that a checkpoint request is in flight, so that it reads the source promptly. */
     default void announceRequest(long nonce) {}
 
     /** Returns whether a member with a known leader has sent a message in the last few seconds. */

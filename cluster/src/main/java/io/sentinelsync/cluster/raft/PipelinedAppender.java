@@ -280,7 +280,7 @@ final class PipelinedAppender extends LogAppenderBase {
 
     /**
      * Returns whether the next {@code entry} must wait for a majority of the voters that remain after this follower's removal.
-     * Ratis does not let a leaving member campaign, so with the best log it would refuse every candidate for good.
+     * Ratis does not let a leaving member campaign, so with the best log it would refuse all candidates forever.
      */
     private boolean isWithheld(LogEntryProto entry) {
         if (entry.hasConfigurationEntry()) {

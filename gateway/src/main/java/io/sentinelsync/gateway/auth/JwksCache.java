@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** The public keys of one JWKS URL. Requests read the cached keys; fetches run in the background. Thread-safe. */
 final class JwksCache {
-    private static final Logger LOGGER = LoggerFactory.getLogger(JwksCache.class);
+    private static final Logger LOG = LoggerFactory.getLogger(JwksCache.class);
     private static final long REFRESH_AFTER_MILLIS = Duration.ofMinutes(5).toMillis();
     private static final long EXPIRE_AFTER_MILLIS = Duration.ofHours(1).toMillis();
     private static final long MIN_FETCH_INTERVAL_MILLIS = 2_000;
@@ -86,8 +86,8 @@ final class JwksCache {
             }
         } catch (IOException | ParseException | RuntimeException e) {
             // The URL's path and query can hold a secret, and some exceptions repeat the URL.
-            LOGGER.warn(
-                    "[{}] Cannot fetch the JWKS of host={}: {}. Its previous keys stay valid for an hour after their fetch.",
+            LOG.warn(
+                    "{}: Cannot fetch the JWKS of host={}: {}. Its previous keys stay valid for an hour after their fetch.",
                     GatewayError.JWKS_UNAVAILABLE,
                     url.getHost(),
                     e.toString().replace(url.toString(), "(URL)"));
@@ -103,7 +103,7 @@ final class JwksCache {
                 try {
                     selected.add(VerificationKey.fromJwk(key));
                 } catch (JOSEException | GeneralSecurityException e) {
-                    LOGGER.warn(
+                    LOG.warn(
                             "Ignoring kid={} in the JWKS of host={}: {}",
                             key.getKeyID(),
                             url.getHost(),

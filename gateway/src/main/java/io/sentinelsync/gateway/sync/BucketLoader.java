@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /** Reads newly subscribed buckets from storage, in batches. Its concurrency limit also paces the recovery from a feed gap. */
 final class BucketLoader {
-    private static final Logger LOGGER = LoggerFactory.getLogger(BucketLoader.class);
+    private static final Logger LOG = LoggerFactory.getLogger(BucketLoader.class);
     private static final int MAX_BATCH_SIZE = 512;
     private static final int MAX_ACTIVE_BUCKETS = 8192;
 
@@ -102,8 +102,8 @@ final class BucketLoader {
     private void recordFailure(Batch batch, ServiceException failure) {
         failedBatches.add(batch);
         if (!isFailing) {
-            LOGGER.warn(
-                    "[{}] Cannot read buckets at {}; their tablets wait while the read is retried: {}",
+            LOG.warn(
+                    "{}: Cannot read buckets at {}; their tablets wait while the read is retried: {}",
                     failure.getCode(),
                     batch.point(),
                     failure.getMessage());

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * checkpoint that lacks a write which the other stream has confirmed.
  */
 final class StreamRouter {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StreamRouter.class);
+    private static final Logger LOG = LoggerFactory.getLogger(StreamRouter.class);
     /** A barrier is a checkpoint request of no user, because every stream of the rule set reports those in its feed. */
     private static final long BARRIER_USER_KEY = 0;
 
@@ -172,8 +172,8 @@ final class StreamRouter {
                 .apply(stream)
                 .thenAcceptAsync(view::setResolver, scheduler)
                 .exceptionally(failure -> {
-                    LOGGER.error(
-                            "[{}] Cannot compile the rules of streamId={}, so this node cannot serve its tablets. Remedy: run the release that deployed them.",
+                    LOG.error(
+                            "{}: Cannot compile the rules of streamId={}, so this node cannot serve its tablets. Remedy: run the release that deployed them.",
                             ServiceException.from(failure).getCode(),
                             stream.id(),
                             failure);

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** Builds the pipeline of each accepted socket. */
 public final class SocketInitializer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SocketInitializer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SocketInitializer.class);
 
     private final TransportContext context;
     private final @Nullable SslContext sslContext;
@@ -55,7 +55,7 @@ public final class SocketInitializer {
         public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
             // Resets and malformed input are routine on a public port.
             if (!(cause instanceof IOException || cause instanceof CodecException)) {
-                LOGGER.error("[{}] Closing a tablet's connection.", CoreError.INTERNAL_ERROR, cause);
+                LOG.error("{}: Closing a tablet's connection.", CoreError.INTERNAL_ERROR, cause);
             }
             handlerContext.close();
         }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /** The gateway's counters and timers. */
 public final class TransportMetrics {
-    private static final Logger LOGGER = LoggerFactory.getLogger(TransportMetrics.class);
+    private static final Logger LOG = LoggerFactory.getLogger(TransportMetrics.class);
 
     private static final double LOG_LINES_PER_SECOND = 0.1;
 
@@ -76,10 +76,10 @@ public final class TransportMetrics {
                 .computeIfAbsent(failure.getCode(), code -> RateLimiter.create(LOG_LINES_PER_SECOND))
                 .tryAcquire()) {
             // The message can contain a client's text, so it is logged as a JSON string.
-            LOGGER.atWarn()
+            LOG.atWarn()
                     .setCause(ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR) ? failure : null)
                     .log(
-                            "[{}] A tablet's request failed (totalCount={} with this code): {}",
+                            "{}: A tablet's request failed (totalCount={} with this code): {}",
                             failure.getCode(),
                             (long) counter.count(),
                             Json.encode(Ascii.truncate(failure.getMessage(), 1000, "..."))

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class KeyFilter {
     static final int MISSES_PER_CHECK = 10_000;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(KeyFilter.class);
+    private static final Logger LOG = LoggerFactory.getLogger(KeyFilter.class);
     private static final int SCANNED_KEYS_PER_MISS = 8;
     private static final int KEYS_PER_CURSOR = 50_000;
     private static final long MIN_CAPACITY = 100_000;
@@ -84,7 +84,7 @@ final class KeyFilter {
         } catch (ServiceException e) {
             // No other build begins. Reads stay correct, and report a damaged file themselves.
             if (!ServiceException.hasCode(e, RocksError.DATABASE_CLOSED)) {
-                LOGGER.warn("{}: The scan for the key filter failed. {}", e.getCode(), e.getMessage());
+                LOG.warn("{}: The scan for the key filter failed. {}", e.getCode(), e.getMessage());
             }
         }
     }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** One member's document index in RocksDB. Reads are thread-safe, and can fail while the database is being replaced. */
 public final class RocksIndex implements IndexReader, AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RocksIndex.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RocksIndex.class);
     private static final String CORRUPTION_MARKER = "CORRUPTED";
 
     /** Most lookups are for documents outside the stream's rules, so the memtable has a Bloom filter too. */
@@ -147,7 +147,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
                 }
             }
         }
-        LOGGER.warn("{}: The index in directory={} is rebuilt.", ReplicatorError.DOCUMENT_INDEX_CORRUPTED, directory);
+        LOG.warn("{}: The index in directory={} is rebuilt.", ReplicatorError.DOCUMENT_INDEX_CORRUPTED, directory);
         deleteDatabase();
         return openStore();
     }

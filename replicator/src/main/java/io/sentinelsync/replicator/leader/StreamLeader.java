@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * come from the fetch thread and from the stream's executor, never from an I/O thread.
  */
 public final class StreamLeader implements StreamEffects, AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
+    private static final Logger LOG = LoggerFactory.getLogger(StreamLeader.class);
 
     /** One input of the protocol. */
     public interface ProtocolCall {
@@ -164,13 +164,13 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     }
 
     @Override
-    public void surveyCollections(long surveyId, Set<String> knownNames) {
+    public void pollCollections(long pollId, Set<String> knownNames) {
         reportOutcome(
                 CompletableFuture.supplyAsync(
-                        () -> source.surveyCollections(knownNames),
+                        () -> source.pollCollections(knownNames),
                         context.resources().getBlockingPool()),
-                (survey, nowNanos) -> protocol.onSurveyCompleted(surveyId, survey, nowNanos),
-                (failure, nowNanos) -> protocol.onSurveyFailed(surveyId, failure, nowNanos));
+                (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
+                (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
     }
 
     @Override
@@ -282,7 +282,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     private void logUnexpectedFailure(Throwable failure) {
         if (!hasLoggedFailure && !(ServiceException.unwrapFailure(failure) instanceof ServiceException)) {
             hasLoggedFailure = true;
-            LOGGER.error(
+            LOG.error(
                     "{}: A read for streamId={} failed and is repeated.", CoreError.INTERNAL_ERROR, streamId, failure);
         }
     }

@@ -4,7 +4,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
-import io.sentinelsync.replicator.protocol.CollectionSurvey;
+import io.sentinelsync.replicator.protocol.CollectionPoll;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedChunk;
 import io.sentinelsync.replicator.protocol.StreamEffects.ChunkRequest;
@@ -68,7 +68,7 @@ public final class StreamSource {
         return evaluator.evaluateChunk(collection, chunk);
     }
 
-    CollectionSurvey surveyCollections(Set<String> knownNames) {
+    CollectionPoll pollCollections(Set<String> knownNames) {
         CollectionListing listing = source.listCollections(filter);
         List<PendingRange> ranges = new ArrayList<>();
         for (CollectionInfo collection : listing.collections()) {
@@ -76,7 +76,7 @@ public final class StreamSource {
                 ranges.addAll(splitCollection(collection.name()));
             }
         }
-        return new CollectionSurvey(SentinelDocument.parse(listing.sentinel()), listing.collections(), ranges);
+        return new CollectionPoll(SentinelDocument.parse(listing.sentinel()), listing.collections(), ranges);
     }
 
     private List<PendingRange> splitCollection(String collection) {

@@ -13,13 +13,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Compares surveys of the source's collections with those that the stream has scanned. Some sources report neither
+ * Compares polls of the source's collections with those that the stream has scanned. Some sources report neither
  * drops nor renames, so this is the only way to find them.
  */
 final class CollectionCatalog {
     private final Map<String, String> identities = new TreeMap<>();
 
-    /** Collections that have documents in the index but no identity, because no survey has listed them. */
+    /** Collections that have documents in the index but no identity, because no poll has listed them. */
     private final Set<String> unlistedCollections = new TreeSet<>();
 
     CollectionCatalog(Map<String, String> loggedIdentities, List<String> indexedCollections) {
@@ -33,25 +33,25 @@ final class CollectionCatalog {
         }
     }
 
-    /** Makes the next survey yield ranges for every collection of the source and of the index. */
+    /** Makes the next poll yield ranges for every collection of the source and of the index. */
     void clearIdentities() {
         unlistedCollections.addAll(identities.keySet());
         identities.clear();
     }
 
     /** Returns a scanned collection that no longer exists or whose name another collection has taken. */
-    Optional<String> findReplacedCollection(CollectionSurvey survey) {
-        Set<CollectionInfo> listed = Set.copyOf(survey.collections());
+    Optional<String> findReplacedCollection(CollectionPoll poll) {
+        Set<CollectionInfo> listed = Set.copyOf(poll.collections());
         return identities.entrySet().stream()
                 .filter(known -> !listed.contains(new CollectionInfo(known.getKey(), known.getValue())))
                 .map(Map.Entry::getKey)
                 .findFirst();
     }
 
-    /** Records the collections of {@code survey} and returns the ranges that must be scanned because of it. */
-    List<PendingRange> applySurvey(CollectionSurvey survey) {
-        survey.collections().forEach(collection -> identities.put(collection.name(), collection.identity()));
-        List<PendingRange> ranges = new ArrayList<>(survey.ranges());
+    /** Records the collections of {@code poll} and returns the ranges that must be scanned because of it. */
+    List<PendingRange> applyPoll(CollectionPoll poll) {
+        poll.collections().forEach(collection -> identities.put(collection.name(), collection.identity()));
+        List<PendingRange> ranges = new ArrayList<>(poll.ranges());
         for (String collection : unlistedCollections) {
             if (!identities.containsKey(collection)) {
                 ranges.add(new PendingRange(collection, KeyRange.ALL, 0));

@@ -32,8 +32,8 @@ final class SnapshotScanner {
 
     private static final long NO_BARRIER = Long.MAX_VALUE;
 
-    /** {@code isFinal} is true if no range was pending when the survey was requested. */
-    private record PendingSurvey(long id, SentinelId lowWatermark, boolean isFinal) {}
+    /** {@code isFinal} is true if no range was pending when the poll was requested. */
+    private record PendingPoll(long id, SentinelId lowWatermark, boolean isFinal) {}
 
     private final Sequencer sequencer;
     private final IndexOverlay index;
@@ -41,7 +41,7 @@ final class SnapshotScanner {
     private final StreamEffects effects;
     private final long pollIntervalNanos;
     private final CollectionCatalog catalog;
-    private final FailureStreak surveyFailures;
+    private final FailureStreak pollFailures;
     private final FailureStreak readFailures;
     private final List<RangeScan> scans = new ArrayList<>();
     private final List<RangeScan> activeScans = new ArrayList<>();
@@ -51,9 +51,9 @@ final class SnapshotScanner {
     private long scannedBytes;
     private boolean isPlanChanged;
     private long lastRequestId;
-    private @Nullable PendingSurvey pendingSurvey;
-    private long nextSurveyNanos;
-    private long surveyBarrierIndex;
+    private @Nullable PendingPoll pendingPoll;
+    private long nextPollNanos;
+    private long pollBarrierIndex;
     private long completionBarrierIndex = NO_BARRIER;
     private @Nullable String replacedCollection;
 
@@ -69,7 +69,7 @@ final class SnapshotScanner {
         this.barriers = barriers;
         this.effects = effects;
         pollIntervalNanos = settings.collectionPollInterval().toNanos();
-        surveyFailures = new FailureStreak(settings.stallTimeout().toNanos());
+        pollFailures = new FailureStreak(settings.stallTimeout().toNanos());
         readFailures = new FailureStreak(settings.stallTimeout().toNanos());
         ScanPlan plan = ScanPlan.readFrom(appliedIndex);
         catalog = new CollectionCatalog(plan.identities(), IndexKeys.listCollections(appliedIndex));
@@ -87,7 +87,7 @@ final class SnapshotScanner {
         scans.clear();
         discardReads(nowNanos);
         readFailures.recordSuccess();
-        surveyFailures.recordSuccess();
+        pollFailures.recordSuccess();
         reason = newReason;
         estimatedDocumentCount = 0;
         scannedDocumentCount = 0;
@@ -103,10 +103,10 @@ final class SnapshotScanner {
     void discardReads(long nowNanos) {
         activeScans.forEach(RangeScan::discardChunk);
         activeScans.clear();
-        pendingSurvey = null;
-        nextSurveyNanos = nowNanos;
+        pendingPoll = null;
+        nextPollNanos = nowNanos;
         completionBarrierIndex = NO_BARRIER;
-        surveyBarrierIndex = barriers.requestBarrier();
+        pollBarrierIndex = barriers.requestBarrier();
     }
 
     void observeChange(EvaluatedDocument document) {
@@ -122,27 +122,27 @@ final class SnapshotScanner {
         }
     }
 
-    void surveyIfDue(SentinelId lastSentinel, long nowNanos) {
-        if (pendingSurvey == null
-                && nowNanos - nextSurveyNanos >= 0
-                && surveyFailures.isRetryDue(nowNanos)
-                && barriers.isObserved(surveyBarrierIndex)) {
-            pendingSurvey = new PendingSurvey(++lastRequestId, lastSentinel, scans.isEmpty());
-            effects.surveyCollections(lastRequestId, catalog.getIdentities().keySet());
+    void pollIfDue(SentinelId lastSentinel, long nowNanos) {
+        if (pendingPoll == null
+                && nowNanos - nextPollNanos >= 0
+                && pollFailures.isRetryDue(nowNanos)
+                && barriers.isObserved(pollBarrierIndex)) {
+            pendingPoll = new PendingPoll(++lastRequestId, lastSentinel, scans.isEmpty());
+            effects.pollCollections(lastRequestId, catalog.getIdentities().keySet());
         }
     }
 
-    void completeSurvey(long surveyId, CollectionSurvey survey, long nowNanos) {
-        PendingSurvey request = takeSurvey(surveyId);
-        if (request == null || !surveyFailures.checkFreshness(survey.sentinel(), request.lowWatermark(), nowNanos)) {
+    void completePoll(long pollId, CollectionPoll poll, long nowNanos) {
+        PendingPoll request = takePoll(pollId);
+        if (request == null || !pollFailures.checkFreshness(poll.sentinel(), request.lowWatermark(), nowNanos)) {
             return;
         }
-        nextSurveyNanos = nowNanos + pollIntervalNanos;
-        replacedCollection = catalog.findReplacedCollection(survey).orElse(null);
+        nextPollNanos = nowNanos + pollIntervalNanos;
+        replacedCollection = catalog.findReplacedCollection(poll).orElse(null);
         if (replacedCollection != null) {
             return;
         }
-        List<PendingRange> ranges = catalog.applySurvey(survey);
+        List<PendingRange> ranges = catalog.applyPoll(poll);
         if (!ranges.isEmpty()) {
             addRanges(ranges);
         } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
@@ -150,9 +150,9 @@ final class SnapshotScanner {
         }
     }
 
-    void failSurvey(long surveyId, Throwable failure, long nowNanos) {
-        if (takeSurvey(surveyId) != null) {
-            surveyFailures.recordFailure(failure, nowNanos);
+    void failPoll(long pollId, Throwable failure, long nowNanos) {
+        if (takePoll(pollId) != null) {
+            pollFailures.recordFailure(failure, nowNanos);
         }
     }
 
@@ -173,7 +173,7 @@ final class SnapshotScanner {
     boolean canStartRead(ResourceLimits limits, long nowNanos) {
         if (activeScans.size() == scans.size()
                 || limits.scanBytes() == 0
-                || !barriers.isObserved(surveyBarrierIndex)
+                || !barriers.isObserved(pollBarrierIndex)
                 || !readFailures.isRetryDue(nowNanos)) {
             return false;
         }
@@ -240,8 +240,8 @@ final class SnapshotScanner {
             scans.remove(scan);
         }
         if (scans.isEmpty()) {
-            // A drop during a scan looks like the end of a range, so a snapshot ends with another survey.
-            nextSurveyNanos = nowNanos;
+            // A drop during a scan looks like the end of a range, so a snapshot ends with another poll.
+            nextPollNanos = nowNanos;
         }
     }
 
@@ -282,7 +282,7 @@ final class SnapshotScanner {
 
     @Nullable
     Reason findStall(long nowNanos) {
-        Reason stall = surveyFailures.findStall(nowNanos);
+        Reason stall = pollFailures.findStall(nowNanos);
         return stall != null ? stall : readFailures.findStall(nowNanos);
     }
 
@@ -296,19 +296,19 @@ final class SnapshotScanner {
         }
         isPlanChanged = true;
         completionBarrierIndex = NO_BARRIER;
-        // Later low watermarks must follow this survey in the source's order. Otherwise a key that was written just
+        // Later low watermarks must follow this poll in the source's order. Otherwise a key that was written just
         // before
         // an unreported drop would count as touched and survive, and a lagging server could show a false drop.
-        surveyBarrierIndex = barriers.requestBarrier();
+        pollBarrierIndex = barriers.requestBarrier();
     }
 
-    private @Nullable PendingSurvey takeSurvey(long surveyId) {
-        PendingSurvey survey = pendingSurvey;
-        if (survey == null || survey.id() != surveyId) {
+    private @Nullable PendingPoll takePoll(long pollId) {
+        PendingPoll poll = pendingPoll;
+        if (poll == null || poll.id() != pollId) {
             return null;
         }
-        pendingSurvey = null;
-        return survey;
+        pendingPoll = null;
+        return poll;
     }
 
     private Optional<RangeScan> findReader(ChunkRequest request) {

@@ -25,7 +25,7 @@ public interface StreamEffects {
     void reportDamage(long epoch, String reason);
 
     /** Lists the stream's collections, and splits those that are not in {@code knownNames} into ranges. */
-    void surveyCollections(long surveyId, Set<String> knownNames);
+    void pollCollections(long pollId, Set<String> knownNames);
 
     void readChunk(ChunkRequest request);
 

@@ -139,13 +139,13 @@ public final class StreamProtocol {
         advanceState(nowNanos);
     }
 
-    public void onSurveyCompleted(long surveyId, CollectionSurvey survey, long nowNanos) {
-        scanner.completeSurvey(surveyId, survey, nowNanos);
+    public void onPollCompleted(long pollId, CollectionPoll poll, long nowNanos) {
+        scanner.completePoll(pollId, poll, nowNanos);
         advanceState(nowNanos);
     }
 
-    public void onSurveyFailed(long surveyId, Throwable failure, long nowNanos) {
-        scanner.failSurvey(surveyId, failure, nowNanos);
+    public void onPollFailed(long pollId, Throwable failure, long nowNanos) {
+        scanner.failPoll(pollId, failure, nowNanos);
         if (ServiceException.hasCode(failure, SourceError.SOURCE_SHARDED)) {
             // The open cursor no longer orders writes before the sentinel, so its checkpoints could be early.
             cursor.recordFailure(failure, nowNanos);
@@ -339,7 +339,7 @@ public final class StreamProtocol {
             return;
         }
         if (position.hasPosition()) {
-            scanner.surveyIfDue(requireNonNull(position.getLastSentinel()), nowNanos);
+            scanner.pollIfDue(requireNonNull(position.getLastSentinel()), nowNanos);
         }
         if (!position.hasPosition()
                 || (!isEntryDue && (isDataDue || isKeepaliveDue))

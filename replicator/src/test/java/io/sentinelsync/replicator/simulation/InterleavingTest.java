@@ -186,10 +186,10 @@ class InterleavingTest extends ScenarioTestBase {
     }
 
     @Test
-    void removesDocumentWrittenJustBeforeUnreportedDropThatPrecedesSurvey() {
-        source.beforeSurvey = () -> {
+    void removesDocumentWrittenJustBeforeUnreportedDropThatPrecedesPoll() {
+        source.beforePoll = () -> {
             if (stream.getProgress().state() == StreamState.RESNAPSHOTTING) {
-                source.beforeSurvey = () -> {};
+                source.beforePoll = () -> {};
                 source.holdsCursors = true;
                 source.repeatLastBump();
                 source.putDocument(ORDERS, 1, FIRST_OWNER, false);

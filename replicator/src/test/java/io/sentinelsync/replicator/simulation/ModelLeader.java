@@ -118,11 +118,11 @@ final class ModelLeader implements StreamEffects {
     }
 
     @Override
-    public void surveyCollections(long surveyId, Set<String> knownNames) {
+    public void pollCollections(long pollId, Set<String> knownNames) {
         callSource(
-                () -> simulation.source.surveyCollections(knownNames),
-                (survey, nowNanos) -> protocol.onSurveyCompleted(surveyId, survey, nowNanos),
-                (failure, nowNanos) -> protocol.onSurveyFailed(surveyId, failure, nowNanos));
+                () -> simulation.source.pollCollections(knownNames),
+                (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
+                (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
     }
 
     @Override

@@ -3,7 +3,7 @@ package io.sentinelsync.replicator.simulation;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
-import io.sentinelsync.replicator.protocol.CollectionSurvey;
+import io.sentinelsync.replicator.protocol.CollectionPoll;
 import io.sentinelsync.replicator.protocol.StreamEffects.ChunkRequest;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.ChangeEvent;
@@ -121,7 +121,7 @@ final class ModelSource {
     /** The state from which every scan is served, or null for a recent one. */
     Commit frozenReadState;
 
-    Runnable beforeSurvey = () -> {};
+    Runnable beforePoll = () -> {};
     Runnable beforeChunkRead = () -> {};
 
     ModelSource(EventLoop loop) {
@@ -243,8 +243,8 @@ final class ModelSource {
         return new Cursor(nextIndex);
     }
 
-    CollectionSurvey surveyCollections(Set<String> knownNames) {
-        beforeSurvey.run();
+    CollectionPoll pollCollections(Set<String> knownNames) {
+        beforePoll.run();
         Commit state = selectReadState();
         List<CollectionInfo> collections = new ArrayList<>();
         List<PendingRange> ranges = new ArrayList<>();
@@ -261,7 +261,7 @@ final class ModelSource {
                 ranges.add(new PendingRange(name, new KeyRange(start, DocumentKey.AFTER_ALL), 5));
             }
         });
-        return new CollectionSurvey(SentinelDocument.parse(state.sentinel), collections, ranges);
+        return new CollectionPoll(SentinelDocument.parse(state.sentinel), collections, ranges);
     }
 
     Chunk readChunk(ChunkRequest request) {

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /** A voter: a member of the Raft group that serves {@link PrimaryProtocol} while it leads. */
 public final class Replica implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final long GROUP_ID = 1;
     private static final int MIN_PREFETCHED_STATEMENTS = 3;
 
@@ -211,7 +211,7 @@ public final class Replica implements AutoCloseable {
         if (voters.size() > 1) {
             log.transferLeadership(successor).whenComplete((done, failure) -> {
                 if (failure != null) {
-                    LOGGER.warn("The transfer of the primary to node={} failed: {}", successor, failure.toString());
+                    LOG.warn("The transfer of the primary to node={} failed: {}", successor, failure.toString());
                 }
             });
         }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** Dispatches the commands of a node's driver connections, and turns every failure into an error reply. */
 public final class Router {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Router.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
     private final SourceView view;
     private final Executor workers;
@@ -146,7 +146,7 @@ public final class Router {
             return ServerCode.EXCEEDED_TIME_LIMIT.createError(
                     "The node is stopping or has too many concurrent reads. Retry later.");
         }
-        LOGGER.error("A command failed unexpectedly.", failure);
+        LOG.error("A command failed unexpectedly.", failure);
         return ServerCode.INTERNAL_ERROR.createError("%s", failure);
     }
 }

@@ -24,7 +24,7 @@ public final class WireConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Lower than MongoDB's 48 MB, so that any command fits one Raft entry. Drivers split bulk writes accordingly. */
     public static final int MAX_MESSAGE_BYTES = 30_000_000;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(WireConnection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(WireConnection.class);
     private static final BsonString SERVICE_APPLICATION_NAME = new BsonString("sentinel-sync");
     private static final FieldPath APPLICATION_NAME_PATH = FieldPath.parse("client.application.name");
 
@@ -61,7 +61,7 @@ public final class WireConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (!(cause instanceof IOException)) {
-            LOGGER.warn("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
+            LOG.warn("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
         }
         context.close();
     }

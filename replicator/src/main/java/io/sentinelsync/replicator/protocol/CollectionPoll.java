@@ -11,5 +11,5 @@ import java.util.List;
  * @param sentinel what the server that answered held before it listed them
  * @param ranges ranges that cover each of {@code collections} that the stream did not know
  */
-public record CollectionSurvey(
+public record CollectionPoll(
         ParsedSentinel sentinel, List<CollectionInfo> collections, List<ScanPlan.PendingRange> ranges) {}
