@@ -20,7 +20,7 @@ final class DocumentPrefetcher {
     /** Below this, waking threads costs more than it saves. */
     private static final int MIN_PARALLEL_STATEMENTS = 64;
 
-    private static final long MAX_PREFETCHED_BYTES = 32 << 20;
+    private static final long MAX_PREFETCHED_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     /** Encoding these types as keys cannot fail, so errors are left to the execution of the statement. */
     private static final ImmutableSet<BsonType> KEY_TYPES =

@@ -7,24 +7,32 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.simulator.SimulatorError;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Group commit: mutations that arrive while the pipeline is full share the next entry. Thread-safe. */
+/**
+ * Group commit: mutations that arrive while the pipeline is full share the next entry. Single statements
+ * go before bulks, as a real database does not queue one transaction behind a backlog of others. Thread-safe.
+ */
 final class MutationBatcher {
-    private static final int TARGET_ENTRY_BYTES = 1 << 20;
+    static final int TARGET_ENTRY_BYTES = 128 << 10;
     private static final long MAX_QUEUED_BYTES = 256 << 20;
 
     private static final int MAX_ENTRIES_IN_FLIGHT = 3;
 
-    private record Pending(Mutation mutation, int byteCount, CompletableFuture<Bytes> reply) {}
+    private record Pending(Mutation mutation, int byteCount, long sequence, CompletableFuture<Bytes> reply) {}
 
     private final ReplicatedLog log;
-    private final Deque<Pending> queue = new ArrayDeque<>();
+    private final AtomicLong lastSequence = new AtomicLong();
+    private final Queue<Pending> queue = new PriorityQueue<>(Comparator.comparing(
+                    (Pending pending) -> pending.mutation().arguments().size() > 1)
+            .thenComparingLong(Pending::sequence));
     private long queuedBytes;
     private int inFlightCount;
 
@@ -34,7 +42,8 @@ final class MutationBatcher {
 
     /** Completes with the BSON reply once {@code mutation} is durable on a majority and applied here. */
     CompletableFuture<Bytes> submitMutation(Mutation mutation) {
-        var pending = new Pending(mutation, mutation.estimateBytes(), new CompletableFuture<>());
+        var pending = new Pending(
+                mutation, mutation.estimateBytes(), lastSequence.incrementAndGet(), new CompletableFuture<>());
         synchronized (this) {
             if (queuedBytes > MAX_QUEUED_BYTES) {
                 return CompletableFuture.failedFuture(new ServiceException(
@@ -57,9 +66,9 @@ final class MutationBatcher {
         int byteCount = 0;
         synchronized (this) {
             while (!queue.isEmpty()
-                    && (batch.isEmpty() || byteCount + queue.getFirst().byteCount() <= TARGET_ENTRY_BYTES)) {
-                byteCount += queue.getFirst().byteCount();
-                batch.add(queue.removeFirst());
+                    && (batch.isEmpty() || byteCount + queue.element().byteCount() <= TARGET_ENTRY_BYTES)) {
+                byteCount += queue.element().byteCount();
+                batch.add(queue.remove());
             }
             queuedBytes -= byteCount;
             if (batch.isEmpty()) {

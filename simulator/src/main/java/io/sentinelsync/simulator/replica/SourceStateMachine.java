@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.sentinelsync.cluster.raft.LogStateMachine;
 import io.sentinelsync.cluster.rocks.RocksResources;
+import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
@@ -29,7 +30,7 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
     private static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     /** An entry this large means a backlog, during which prefetched documents may have been evicted. */
-    private static final int MIN_BACKLOG_ENTRY_BYTES = 256 << 10;
+    private static final int MIN_BACKLOG_ENTRY_BYTES = MutationBatcher.TARGET_ENTRY_BYTES / 2;
 
     private final SimulatorConfig config;
     private final Map<String, SeededDocuments> seededByName;
@@ -142,7 +143,8 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
             long appliedIndex = head.entryIndex();
             if (appliedIndex > flushedIndex && System.nanoTime() - flushStartNanos > FLUSH_INTERVAL_NANOS) {
                 flushStartNanos = System.nanoTime();
-                runningFlush = CompletableFuture.runAsync(store.getRocks()::flush, flushExecutor)
+                runningFlush = CompletableFuture.supplyAsync(store::getRocks, flushExecutor)
+                        .thenAcceptAsync(RocksStore::flush, flushExecutor)
                         .thenApply(done -> appliedIndex);
             }
         }

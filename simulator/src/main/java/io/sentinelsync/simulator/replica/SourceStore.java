@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.rocks.RocksStore;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.simulator.CommitPage;
 import io.sentinelsync.simulator.CommitRecord;
 import io.sentinelsync.simulator.query.OverlayPage;
@@ -21,6 +22,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -49,7 +56,18 @@ final class SourceStore implements AutoCloseable {
     private static final byte[] STATE_KEY = "state".getBytes(UTF_8);
     static final int MAX_PAGE_BYTES = 4 << 20;
 
+    private static final int MAX_QUEUED_BATCHES = 16;
+
+    /** A document that is committed but not yet in the database; null if it was removed. */
+    private record UnwrittenValue(
+            RocksBatch batch, @Nullable Bytes document) {}
+
     private final RocksStore rocks;
+    private final Map<Bytes, UnwrittenValue> unwrittenValues = new ConcurrentHashMap<>();
+    private final ExecutorService writer =
+            Executors.newSingleThreadExecutor(DaemonThreads.createFactory("simulator-writer"));
+    private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BATCHES);
+    private volatile CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
 
     SourceStore(RocksResources resources, Path directory) {
         rocks = RocksStore.open(resources, directory, List.of(DOCUMENTS, EVENTS, COMMITS, COUNTERS));
@@ -76,8 +94,44 @@ final class SourceStore implements AutoCloseable {
                         .toArray());
     }
 
+    RocksBatch createBatch() {
+        return rocks.createBatch();
+    }
+
+    /** Returns the database once it has every batch so far. */
     RocksStore getRocks() {
+        lastWrite.join();
         return rocks;
+    }
+
+    /**
+     * Writes and closes {@code batch} on another thread, atomically with {@code documents}, in which an empty value is a
+     * removal. Reads include them at once. Only the thread that applies the log may call this.
+     */
+    void submitBatch(RocksBatch batch, Map<Bytes, Optional<Bytes>> documents) {
+        if (lastWrite.isCompletedExceptionally()) {
+            lastWrite.join();
+        }
+        queueCapacity.acquireUninterruptibly();
+        documents.forEach(
+                (key, document) -> unwrittenValues.put(key, new UnwrittenValue(batch, document.orElse(null))));
+        lastWrite = lastWrite
+                .thenRunAsync(() -> writeBatch(batch, documents), writer)
+                .whenComplete((done, failure) -> {
+                    batch.close();
+                    queueCapacity.release();
+                });
+    }
+
+    private void writeBatch(RocksBatch batch, Map<Bytes, Optional<Bytes>> documents) {
+        documents.forEach((key, document) -> document.ifPresentOrElse(
+                value -> batch.put(DOCUMENTS, key.toArray(), value.toArray()),
+                () -> batch.delete(DOCUMENTS, key.toArray())));
+        batch.commit();
+        for (Bytes key : documents.keySet()) {
+            unwrittenValues.computeIfPresent(
+                    key, (unused, latest) -> latest.batch().equals(batch) ? null : latest);
+        }
     }
 
     @Nullable
@@ -92,7 +146,7 @@ final class SourceStore implements AutoCloseable {
 
     Map<String, Long> readCounters() {
         Map<String, Long> counters = new HashMap<>();
-        try (RocksCursor cursor = rocks.openCursor(COUNTERS, new byte[0], null)) {
+        try (RocksCursor cursor = getRocks().openCursor(COUNTERS, new byte[0], null)) {
             for (; cursor.isValid(); cursor.next()) {
                 counters.put(new String(cursor.getKey(), UTF_8), Longs.fromByteArray(cursor.getValue()));
             }
@@ -102,6 +156,10 @@ final class SourceStore implements AutoCloseable {
 
     @Nullable
     Bytes readValue(Bytes storedKey) {
+        UnwrittenValue unwritten = unwrittenValues.get(storedKey);
+        if (unwritten != null) {
+            return unwritten.document();
+        }
         byte[] value = rocks.get(DOCUMENTS, storedKey.toArray());
         return value == null ? null : Bytes.wrap(value);
     }
@@ -111,10 +169,11 @@ final class SourceStore implements AutoCloseable {
         List<OverlayPage.Entry> entries = new ArrayList<>();
         int byteCount = 0;
         for (Range<DocumentKey> range : ranges) {
-            try (RocksCursor cursor = rocks.openCursor(
-                    DOCUMENTS,
-                    encodeDocumentKey(collectionId, range.lowerEndpoint()),
-                    encodeDocumentKey(collectionId, range.upperEndpoint()))) {
+            try (RocksCursor cursor = getRocks()
+                    .openCursor(
+                            DOCUMENTS,
+                            encodeDocumentKey(collectionId, range.lowerEndpoint()),
+                            encodeDocumentKey(collectionId, range.upperEndpoint()))) {
                 for (; cursor.isValid(); cursor.next()) {
                     DocumentKey key = decodeDocumentKey(Bytes.wrap(cursor.getKey()));
                     if (byteCount >= MAX_PAGE_BYTES) {
@@ -149,6 +208,8 @@ final class SourceStore implements AutoCloseable {
 
     @Override
     public void close() {
+        lastWrite.exceptionally(failure -> null).join();
+        writer.shutdown();
         rocks.close();
     }
 
@@ -169,7 +230,7 @@ final class SourceStore implements AutoCloseable {
 
     /** Returns whether the visit reached the last value. */
     private boolean visitValues(RocksFamily family, long afterIndex, Consumer<Bytes> visitor) {
-        try (RocksCursor cursor = rocks.openCursor(family, Longs.toByteArray(afterIndex + 1), null)) {
+        try (RocksCursor cursor = getRocks().openCursor(family, Longs.toByteArray(afterIndex + 1), null)) {
             for (int byteCount = 0; byteCount < MAX_PAGE_BYTES && cursor.isValid(); cursor.next()) {
                 byte[] value = cursor.getValue();
                 visitor.accept(Bytes.wrap(value));

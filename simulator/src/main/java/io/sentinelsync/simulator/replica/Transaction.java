@@ -2,6 +2,7 @@ package io.sentinelsync.simulator.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -36,6 +38,7 @@ final class Transaction implements AutoCloseable {
     private final NavigableMap<Bytes, PendingWrite> pendingWrites = new TreeMap<>();
     private final int initialVersion;
     private SourceState state;
+    private boolean isSubmitted;
     private final DocumentPrefetcher prefetcher;
 
     /** Updates {@code counters} in place; a failed transaction stops the node. */
@@ -51,7 +54,7 @@ final class Transaction implements AutoCloseable {
         this.timeMicros = timeMicros;
         // The first entry stores the initial state, and with it the format version.
         initialVersion = counters.isEmpty() ? -1 : state.version();
-        batch = store.getRocks().createBatch();
+        batch = store.createBatch();
         this.prefetcher = prefetcher;
     }
 
@@ -130,26 +133,25 @@ final class Transaction implements AutoCloseable {
     }
 
     void commit() {
-        pendingWrites.forEach((key, pending) -> {
-            if (pending.isRemoval()) {
-                batch.delete(SourceStore.DOCUMENTS, key.toArray());
-            } else {
-                batch.put(
-                        SourceStore.DOCUMENTS, key.toArray(), pending.document().toArray());
-            }
-        });
         changedCounters.forEach(
                 name -> batch.put(SourceStore.COUNTERS, name.getBytes(UTF_8), Longs.toByteArray(getCounter(name))));
         if (state.version() != initialVersion) {
             SourceStore.writeState(batch, state);
         }
-        batch.commit();
+        store.submitBatch(
+                batch,
+                Maps.transformValues(
+                        pendingWrites,
+                        pending -> pending.isRemoval() ? Optional.empty() : Optional.of(pending.document())));
+        isSubmitted = true;
         pendingWrites.keySet().forEach(prefetcher::invalidateValue);
     }
 
     @Override
     public void close() {
-        batch.close();
+        if (!isSubmitted) {
+            batch.close();
+        }
     }
 
     private Map<Bytes, PendingWrite> getPendingWrites(int collectionId, Range<DocumentKey> range) {
