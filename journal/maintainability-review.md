@@ -48,6 +48,5 @@ instead of `[CODE]`.
 | Thirteen waits in `cluster` and `gateway` tests have Awaitility's default of 10 s | Raising it would loosen a check. Suspect them first on a very slow machine |
 | `MongoFaultIT` and `ResnapshotIT` both damage the sentinel | One runs on MongoDB, the other on the simulator |
 | `SyncRules.readsCollection` is called only by a test | Removing it would remove an assertion |
-| `METADATA_RESTORE_REFUSED` and `VERIFICATION_RUNNING` have status 503 | 400 and 409 would fit, but that changes the API |
 | `admin.listen` beyond loopback works without TLS, and a JWKS URL can be `http` | Neither is a default, and `deploy/config.yaml` has TLS. Only the cluster port enforces it |
 | Without a quorum, `metadata export` writes the node's local copy and does not say so | It keeps recovery possible, but the copy can be stale |

@@ -29,34 +29,26 @@ import org.slf4j.LoggerFactory;
 public final class AdminRouter {
     private static final Logger LOG = LoggerFactory.getLogger(AdminRouter.class);
     private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
-    private static final Map<ErrorCode, Integer> STATUS_BY_CODE = Map.of(
-            CoreError.INVALID_ARGUMENT,
+    private static final Map<Integer, List<ErrorCode>> CODES_BY_STATUS = Map.of(
             400,
-            CoreError.UNKNOWN_FORMAT_VERSION,
-            400,
-            RulesError.INVALID_RULES,
-            400,
-            ServerError.UNAUTHORIZED,
-            401,
-            ServerError.NOT_FOUND,
-            404,
-            ClusterError.NODE_NOT_FOUND,
-            404,
-            ServerError.MIGRATION_CONFLICT,
-            409,
-            ClusterError.NODE_REMOVAL_REFUSED,
-            409,
-            CoreError.MALFORMED_DATA,
-            400,
-            CoreError.INTERNAL_ERROR,
-            500);
+                    List.of(
+                            CoreError.INVALID_ARGUMENT,
+                            CoreError.MALFORMED_DATA,
+                            CoreError.UNKNOWN_FORMAT_VERSION,
+                            RulesError.INVALID_RULES,
+                            ClusterError.METADATA_RESTORE_REFUSED),
+            401, List.of(ServerError.UNAUTHORIZED),
+            404, List.of(ServerError.NOT_FOUND, ClusterError.NODE_NOT_FOUND),
+            409, List.of(ServerError.MIGRATION_CONFLICT, ClusterError.NODE_REMOVAL_REFUSED),
+            500, List.of(CoreError.INTERNAL_ERROR));
 
     /** A handler's result that is not JSON. */
     public record Response(int status, String contentType, Bytes body) {
         static Response fromFailure(ServiceException failure) {
-            int status = STATUS_BY_CODE.entrySet().stream()
-                    .filter(entry -> ServiceException.hasCode(failure, entry.getKey()))
-                    .map(Map.Entry::getValue)
+            int status = CODES_BY_STATUS.entrySet().stream()
+                    .filter(entry ->
+                            entry.getValue().stream().anyMatch(code -> ServiceException.hasCode(failure, code)))
+                    .map(Map.Entry::getKey)
                     .findFirst()
                     .orElse(503);
             return fromJson(
