@@ -93,3 +93,13 @@ first two from one run of 50 s each).
 
 Connections are never rebalanced. In a rolling restart that did not wait for readiness, the oldest gateways reached their
 descriptor limit. Each refusal cost a tablet the SDKs' 5 s reconnect delay, and the longest confirmation took 35 s.
+
+## Sixty nodes
+
+Sixty full nodes, five a machine, formed a cluster, finished twelve snapshots and accepted 360,000 connections. The run aborted
+before its load started, so **latency at this size is not measured**. The largest cluster measured under load has 36 nodes.
+
+- Setup overran: the first downloads took a minute instead of 4 s, while storage replicas were still applying the snapshots.
+- Without writes, each node used up to about 0.2 cores on average, over half of it in RPC threads. Background traffic between
+  nodes is the first suspect for a limit on growth.
+- Leaders are spread over nodes, not zones, so two machines led ten of the twelve streams.
