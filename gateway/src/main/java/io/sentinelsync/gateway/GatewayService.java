@@ -182,6 +182,9 @@ public final class GatewayService implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        if (metadataVersion == Long.MAX_VALUE) {
+            return;
+        }
         metadataVersion = Long.MAX_VALUE;
         subscription.close();
         ticker.cancel(false);
@@ -190,8 +193,8 @@ public final class GatewayService implements AutoCloseable {
         }
         ServiceException failure =
                 GatewayError.GATEWAY_UNAVAILABLE.createException("This node is stopping. Retry at another node.");
+        // The hubs stay registered, so that a late request gets status 503 instead of 404.
         hubs.values().forEach(hub -> hub.close(failure).join());
-        hubs.clear();
         threads.close();
     }
 
