@@ -23,6 +23,7 @@ errors) every 9 s on average; these are not counted.
 | 7851e0c | random, seeds 23 to 29 and 210 | 8 × 480 s | 646 (288) | 1,585,188 | 108,990 | Clean |
 | 187a315 | random, seeds 73 to 77, 79 and 710 | 7 × 480 s | 585 (268) | 1,388,489 | 95,204 | Clean |
 | 187a315 | long, seed 310 | 1 × 480 s | 49 (42) | 99,352 | 6,727 | Clean |
+| 76143ea, after the speed work | random, seeds 9085 to 9091 | 7 × 600 s | 574 | 1,730,202 | 127,035 | Clean |
 
 "Clean" means no violation, no unplanned exit, no re-snapshot without a cause, and recovery after every group of faults. Faults
 are drawn evenly from the 16 kinds. A seed fixes their sequence but not their timing, so repeating seed 27 proves little; the
