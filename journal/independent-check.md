@@ -95,3 +95,16 @@ with their remedy, and `status --events` named the cause of the re-snapshot. Abo
 - Every `rules deploy` printed `stalled` while the new stream elected its first leader.
 
 Some messages for a directory or a binary file in place of a text file still show a Java exception's name.
+
+## Repetition after the speed work
+
+New seeds on one machine, each against the simulator and a three-member MongoDB. No run had a violation or used the waiver.
+
+| Commit | Seed | Writes | Checkpoints | Answers |
+|---|---|---|---|---|
+| d626126 | 7001 | 205,957 | 181,335 | 34,112 |
+| d626126 | 7002 | 219,586 | 160,454 | 29,714 |
+| 2a2764a, the last change to the code | 7003 | 251,055 | 177,938 | 40,847 |
+
+Each run had 12 to 24 responses `404 RULE_SET_NOT_FOUND`, which clients retry. They persist although a stopping gateway no longer
+drops its rule sets; their cause was not traced.
