@@ -17,7 +17,7 @@ a p99 rests on 210 samples. Repeats differ by about 5% in CPU. Every completed r
 | Before (e5e1357) | 4.51; 4.26; 4.62 | 34; 33; 53 | 241; 106; 157 | 135; 114; 145 |
 | After (19b4483) | 2.55; 2.58; 2.77 | 14; 14; 18 | 37; 36; 50 | 181; 181; 181 |
 
-"After" includes the [paced feeds](feeds.md), with which propagation became slower.
+"After" includes the [paced feeds](full-scale.md), with which propagation became slower.
 
 ## Changes
 

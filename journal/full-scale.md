@@ -103,3 +103,5 @@ before its load started, so **latency at this size is not measured**. The larges
 - Without writes, each node used up to about 0.2 cores on average, over half of it in RPC threads. Background traffic between
   nodes is the first suspect for a limit on growth.
 - Leaders are spread over nodes, not zones, so two machines led ten of the twelve streams.
+
+One tuning run ended with 20,000 violations of `final_convergence`, because a re-snapshot did not finish within the drain.
