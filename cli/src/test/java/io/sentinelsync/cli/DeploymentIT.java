@@ -61,7 +61,7 @@ class DeploymentIT {
         directory = root.resolve("cluster");
         server = MongoServer.startReplicaSet(root.resolve("source"));
         database = server.getClient().getDatabase("app");
-        var releases = new NodeReleases(root);
+        var releases = new NodeReleases(root, NodeReleases.Release.VERSION_0_1);
         cluster = LocalCluster.start(releases.applyTo(new LocalClusterSettings(directory)
                 .setSourceUri(server.getUri())
                 .setDatabase(database.getName())));

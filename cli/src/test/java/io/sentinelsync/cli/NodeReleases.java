@@ -4,6 +4,7 @@ import static io.sentinelsync.cli.CommandResult.runProcess;
 
 import io.sentinelsync.bench.cluster.LocalClusterSettings;
 import io.sentinelsync.bench.cluster.LocalClusterSettings.ProcessOptions;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,18 +14,33 @@ import java.util.Map;
 
 /** Selects the release that each service node of a local cluster runs from its next start. */
 public final class NodeReleases {
-    /** The last commit at feature level 1. bin/test builds it in advance. */
-    private static final String PREVIOUS_REVISION = "f8019b9";
+    /** The earlier releases. bin/test builds each commit in advance. */
+    public enum Release {
+        VERSION_0_1("f8019b9", FeatureLevel.LEVEL_1),
+        VERSION_0_2("36bac1b", FeatureLevel.LEVEL_2);
+
+        private final String commit;
+        private final int featureLevel;
+
+        Release(String commit, FeatureLevel featureLevel) {
+            this.commit = commit;
+            this.featureLevel = featureLevel.value();
+        }
+
+        public FeatureLevel getFeatureLevel() {
+            return new FeatureLevel(featureLevel);
+        }
+    }
 
     private static final Path PROJECT_ROOT = Path.of(System.getProperty("project.root"));
 
     private final Path directory;
     private final Path previousLibraries;
 
-    public NodeReleases(Path directory) throws IOException {
+    public NodeReleases(Path directory, Release previous) throws IOException {
         this.directory = directory;
         var build =
-                new ProcessBuilder(PROJECT_ROOT.resolve("bin/build-revision").toString(), PREVIOUS_REVISION);
+                new ProcessBuilder(PROJECT_ROOT.resolve("bin/build-revision").toString(), previous.commit);
         previousLibraries = Path.of(runProcess(build).getOutput(0).strip());
     }
 

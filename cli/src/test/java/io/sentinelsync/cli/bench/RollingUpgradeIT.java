@@ -19,18 +19,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Replaces real processes of the previous release one by one, under checked load. */
+/** Replaces real processes of an earlier release one by one, under checked load. */
 class RollingUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    @Test
-    void upgradesWithoutViolationOrResnapshot() throws Exception {
-        var releases = new NodeReleases(directory);
+    @ParameterizedTest
+    @EnumSource
+    void upgradesWithoutViolationOrResnapshot(NodeReleases.Release previous) throws Exception {
+        var releases = new NodeReleases(directory, previous);
         String workload = BenchWorkloads.extendLightLoad("""
                 duration_s: 40
                 events:

@@ -20,6 +20,8 @@ public record FeatureLevel(@JsonValue int value) {
 
     public static final FeatureLevel LEVEL_2 = new FeatureLevel(2);
 
+    public static final FeatureLevel LEVEL_3 = new FeatureLevel(3);
+
     /** The highest level that this release supports. */
     public static final FeatureLevel LATEST = new FeatureLevel(Rpc.SUPPORTED_FEATURE_LEVEL);
 

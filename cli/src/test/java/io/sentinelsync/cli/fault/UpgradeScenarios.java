@@ -9,6 +9,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.sentinelsync.bench.cluster.LocalClusterSettings;
 import io.sentinelsync.cli.NodeReleases;
+import io.sentinelsync.cli.NodeReleases.Release;
 import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.Directories;
@@ -27,21 +28,26 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** Takes one cluster of real processes from the previous release to this one. Each test continues from the last. */
+/** Takes one cluster of real processes from an earlier release to this one. Each test continues from the last. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class UpgradeIT extends FaultClusterFixture {
+abstract class UpgradeScenarios extends FaultClusterFixture {
     private static final int NOTE_COUNT = 200;
 
+    private final Release previous;
+    private final String refusalCode;
     private NodeReleases releases;
     private int initialOperationCount;
 
-    UpgradeIT() {
+    /** {@code refusalCode} is the error with which {@code previous} refuses the data of a later feature level. */
+    UpgradeScenarios(Release previous, String refusalCode) {
         super(3);
+        this.previous = previous;
+        this.refusalCode = refusalCode;
     }
 
     @Override
     LocalClusterSettings createSettings(Path directory) throws IOException {
-        releases = new NodeReleases(directory);
+        releases = new NodeReleases(directory, previous);
         return releases.applyTo(super.createSettings(directory));
     }
 
@@ -55,12 +61,12 @@ class UpgradeIT extends FaultClusterFixture {
     void servesWithMixedReleasesAndRollsBackBeforeLevelIsRaised() {
         IntStream.range(0, NOTE_COUNT).forEach(index -> writeNote("note-" + index, "content-" + index));
         recordOperationCount();
-        assertThat(cluster.getAdmin().getStatus().has("featureLevel")).isFalse();
+        assertThat(readFeatureLevel()).isEqualTo(previous.getFeatureLevel());
 
         releases.selectCurrent(0);
         releases.selectCurrent(1);
         restartNodes(listNodes().subList(0, 2));
-        waitForLevel(FeatureLevel.LEVEL_1);
+        waitForLevel(previous.getFeatureLevel());
         confirmEditOnEveryNode();
 
         // Without the third node, the upgraded nodes lead every group and write everything that is stored.
@@ -70,7 +76,7 @@ class UpgradeIT extends FaultClusterFixture {
         releases.selectPrevious(1);
         restartNodes(listNodes());
 
-        assertThat(cluster.getAdmin().getStatus().has("featureLevel")).isFalse();
+        assertThat(readFeatureLevel()).isEqualTo(previous.getFeatureLevel());
         checkContinuity();
     }
 
@@ -98,7 +104,7 @@ class UpgradeIT extends FaultClusterFixture {
         Map<Path, HashCode> storedFiles = hashFiles(dataDirectory);
         releases.selectPrevious(2);
 
-        assertThatThrownBy(() -> startNodes(List.of(node))).hasMessageContaining("UNKNOWN_FORMAT_VERSION");
+        assertThatThrownBy(() -> startNodes(List.of(node))).hasMessageContaining(refusalCode);
         assertThat(hashFiles(dataDirectory)).isEqualTo(storedFiles);
 
         // With an empty disk the previous release has nothing to refuse, so the other nodes refuse it.
@@ -128,6 +134,12 @@ class UpgradeIT extends FaultClusterFixture {
     private void restartNodes(List<NodeId> nodeIds) {
         nodeIds.forEach(cluster::killNode);
         startNodes(nodeIds);
+    }
+
+    /** Release 0.1.0 reports no level. */
+    private FeatureLevel readFeatureLevel() {
+        return new FeatureLevel(
+                cluster.getAdmin().getStatus().path("featureLevel").asInt(1));
     }
 
     private void waitForLevel(FeatureLevel level) {
