@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.trace.TraceLog;
 
@@ -27,6 +28,9 @@ public interface ClusterContext {
     MeterRegistry getMeterRegistry();
 
     TraceLog getTraceLog();
+
+    /** Returns the budget of this node's background work. Its time is {@link System#nanoTime}. */
+    BackgroundBudget getBackgroundBudget();
 
     /**
      * Returns whether this node leads the metadata group. Controllers act only there. Two nodes can briefly both return

@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.raft.ClusterAdvisor;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rpc.Rpc;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -32,6 +33,8 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
     private final Rpc rpc;
     private final MeterRegistry meters;
     private final TraceLog traceLog = new TraceLog();
+    private final BackgroundBudget backgroundBudget =
+            new BackgroundBudget(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     private final boolean isRejoining;
     private final RaftHost raftHost;
@@ -40,6 +43,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
     private final MetadataEventLog eventLog;
     private final PlacementController placement;
     private final FeatureLevelController featureLevels;
+    private final ContentionSampler contentionSampler;
 
     private ClusterNode(ClusterSettings settings, Rpc rpc, MeterRegistry meters) {
         this.settings = settings;
@@ -67,6 +71,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
         eventLog = new MetadataEventLog(settings.nodeId(), metadata, meters);
         placement = new PlacementController(this, liveness::getHealth, settings.settleTime());
         featureLevels = new FeatureLevelController(this);
+        contentionSampler = new ContentionSampler(backgroundBudget, raftHost);
     }
 
     /**
@@ -129,6 +134,11 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
     }
 
     @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return backgroundBudget;
+    }
+
+    @Override
     public TraceLog getTraceLog() {
         return traceLog;
     }
@@ -150,6 +160,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
 
     @Override
     public void close() {
+        contentionSampler.close();
         featureLevels.close();
         placement.close();
         eventLog.close();
@@ -206,6 +217,10 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
     }
 
     private void registerGauges() {
+        meters.gauge(
+                "sentinelsync.background.budget.bytes.per.second",
+                backgroundBudget,
+                BackgroundBudget::getBytesPerSecond);
         meters.gauge("sentinelsync.cluster.coordinator", this, node -> node.isCoordinator() ? 1 : 0);
         meters.gauge(
                 "sentinelsync.cluster.feature.level",

@@ -6,6 +6,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcSettings;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.trace.TraceLog;
 import java.util.function.Consumer;
@@ -21,6 +22,8 @@ public final class FakeClusterContext implements ClusterContext {
     private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
     private final MeterRegistry meters = new SimpleMeterRegistry();
     private final TraceLog traceLog = new TraceLog();
+    private final BackgroundBudget backgroundBudget =
+            new BackgroundBudget(Runtime.getRuntime().availableProcessors(), System.nanoTime());
 
     public FakeClusterContext(
             NodeId nodeId,
@@ -70,6 +73,11 @@ public final class FakeClusterContext implements ClusterContext {
     @Override
     public EventLog getEventLog() {
         return (code, streamId, message) -> onEventCode.accept(code.name());
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return backgroundBudget;
     }
 
     @Override

@@ -49,6 +49,9 @@ public interface RaftHost extends AutoCloseable {
      */
     void addWitness(LongUnaryOperator seenIndexByGroup);
 
+    /** Returns the longest time for which a log has had an entry unsynced, as seen by earlier calls. Call it from one thread. */
+    long sampleSyncDelayNanos();
+
     /** Prepares a stop: hands over every group that has a suitable follower and declines later transfers. Never fails. */
     CompletableFuture<Void> handOverLeadership();
 

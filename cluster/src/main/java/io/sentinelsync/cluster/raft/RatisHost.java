@@ -135,6 +135,11 @@ final class RatisHost implements RaftHost {
     }
 
     @Override
+    public long sampleSyncDelayNanos() {
+        return listOpenLogs().mapToLong(RatisLog::sampleSyncDelayNanos).max().orElse(0);
+    }
+
+    @Override
     public CompletableFuture<Void> handOverLeadership() {
         context.acceptsLeadership().set(false);
         return CompletableFuture.allOf(listOpenLogs()

@@ -44,6 +44,7 @@ final class RatisLog implements ReplicatedLog {
     private final InlineSerialExecutor chunkExecutor;
     private final SnapshotReceiver receiver;
     private final LogMaintenance maintenance = new LogMaintenance();
+    private final SyncProbe syncProbe = new SyncProbe();
     private final Set<Member> contacts = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean backgroundTaskRunning = new AtomicBoolean();
     private final long recoveryStartNanos;
@@ -197,6 +198,15 @@ final class RatisLog implements ReplicatedLog {
 
     TermGaps getTermGaps() {
         return group.getEvidence().getGaps();
+    }
+
+    long sampleSyncDelayNanos() {
+        RatisMember member = lifecycle.getMember();
+        if (member == null || !member.isRunning()) {
+            return 0;
+        }
+        return syncProbe.sampleDelayNanos(
+                member.getLastEntry().index(), member.getDivision().getRaftLog().getFlushIndex(), System.nanoTime());
     }
 
     boolean isClosed() {
