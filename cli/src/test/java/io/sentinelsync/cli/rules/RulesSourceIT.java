@@ -3,6 +3,8 @@ package io.sentinelsync.cli.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Indexes;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.BsonSamples;
 import io.sentinelsync.rules.RulesFixture;
@@ -11,6 +13,7 @@ import io.sentinelsync.rules.explain.JsonDocuments;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.MongoServer;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceSettings;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonValue;
@@ -31,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs scan filters and {@code rules explain} against a real MongoDB server. */
 class RulesSourceIT {
@@ -50,6 +55,7 @@ class RulesSourceIT {
             "NULL",
             "'a'",
             "'15'",
+            "'NaN'",
             "'[\"a\"]'",
             "'[15]'",
             "'{}'",
@@ -136,12 +142,17 @@ class RulesSourceIT {
         assertThat(excludedCount).isGreaterThan(1000);
     }
 
-    @Test
-    void scansEveryDocumentThatYieldsRow() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scansEveryDocumentThatYieldsRow(boolean hasIndexes) {
         var random = new SplittableRandom(1);
         List<BsonDocument> documents = generateDocuments(random);
-        MongoCollection<BsonDocument> collection = server.getCollection("types", "t");
+        MongoCollection<BsonDocument> collection = server.getCollection("types_" + hasIndexes, "t");
         collection.insertMany(documents);
+        if (hasIndexes) {
+            collection.createIndex(Indexes.ascending("a", "_id"));
+            collection.createIndex(Indexes.ascending("b", "_id"));
+        }
 
         for (int i = 0; i < 1500; i++) {
             String condition = generateCondition(random, i % 3);
@@ -153,7 +164,36 @@ class RulesSourceIT {
                     .toList();
 
             assertThat(expectedIds).as(condition).isSubsetOf(scanField(collection, rules, "_id"));
+            // DocumentDB omits NaN when it serves a negation from an index.
+            assertThat(rules.getScanFilter("t").toJson()).as(condition).doesNotContain("$not", "$ne", "$nin", "$nor");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name = 'r7'", "name IN ('r7', '15', '0123456789abcdef01234567')", "region = 7"})
+    void scansEqualityThroughIndexOnFieldAndId(String condition) {
+        MongoDatabase database = server.getClient().getDatabase("indexed");
+        database.drop();
+        MongoCollection<BsonDocument> collection = server.getCollection("indexed", "t");
+        collection.insertMany(IntStream.range(0, 5000)
+                .mapToObj(id ->
+                        BsonDocument.parse("{_id: %d, region: %d, name: 'r%d'}".formatted(id, id % 100, id % 100)))
+                .toList());
+        collection.createIndex(Indexes.ascending("name", "_id"));
+        collection.createIndex(Indexes.ascending("region", "_id"));
+        database.runCommand(BsonDocument.parse("{profile: 2}"));
+
+        try (var source = MongoSource.connect(new SourceSettings(server.getUri(), "indexed", Duration.ofSeconds(20)))) {
+            BsonDocument filter = compileCondition(condition).getScanFilter("t");
+            assertThat(source.readChunk(new StreamId(1), "t", KeyRange.ALL, filter, 10)
+                            .documents())
+                    .hasSize(10);
+        }
+
+        BsonDocument profile = server.getCollection("indexed", "system.profile")
+                .find(BsonDocument.parse("{'command.find': 't', nreturned: 10}"))
+                .first();
+        assertThat(profile.getNumber("docsExamined").intValue()).isLessThan(20);
     }
 
     @ParameterizedTest

@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonArray;
-import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonDouble;
 import org.bson.BsonInt64;
@@ -20,9 +19,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The source compares within one BSON type and matches an array by its elements. The rules compare converted values:
  * booleans and timestamps are numbers, while arrays, decimals, dates and ObjectIds are text, which is above every
- * number. So each translation excludes only values of the types on which both agree.
+ * number. So each translation lists every value or type that the condition can select.
+ *
+ * <p>A filter never contains a negation. A source derives the index bounds of a negation by rules of its own, with which
+ * DocumentDB omits NaN.
  */
 public final class ScanFilters {
+    private static final BsonArray OTHER_NUMBER_TYPES = BsonArray.parse("['bool', 'timestamp']");
+    private static final BsonArray TEXT_AND_BLOB_TYPES = BsonArray.parse("""
+            ['string', 'symbol', 'objectId', 'date', 'decimal', 'binData', 'object', 'array', 'regex', 'dbPointer',
+             'javascript', 'javascriptWithScope']
+            """);
+
     private ScanFilters() {}
 
     public static BsonDocument translateConjunction(List<Expr> conditions) {
@@ -73,42 +81,34 @@ public final class ScanFilters {
         if (field == null || bound == null || !bound.isNumber()) {
             return new BsonDocument();
         }
-        if (isUpperBound) {
-            BsonDocument below = createFilter(field, "$not", new BsonDocument("$gte", bound));
-            return isInclusive ? uniteFilters(List.of(below, createFilter(field, "$eq", bound))) : below;
-        }
-        return uniteFilters(List.of(
-                createFilter(field, "$not", new BsonDocument("$lt", bound)),
-                createTypeFilter(field, "array"),
-                createTypeFilter(field, "decimal")));
+        String operator = (isUpperBound ? "$lt" : "$gt") + (isInclusive ? "e" : "");
+        List<BsonDocument> alternatives = new ArrayList<>();
+        alternatives.add(createFilter(field, operator, bound));
+        alternatives.add(createFilter(field, "$type", OTHER_NUMBER_TYPES.clone()));
+        // The rules put NaN below every number, and the source orders it against none.
+        alternatives.add(
+                isUpperBound
+                        ? createFilter(field, "$eq", new BsonDouble(Double.NaN))
+                        : createFilter(field, "$type", TEXT_AND_BLOB_TYPES.clone()));
+        return uniteFilters(alternatives);
     }
 
+    /** Returns a single {@code $in}, because only then can an index on the field and {@code _id} deliver key order. */
     private static BsonDocument translateMembership(Expr operand, List<Expr> candidates) {
         String field = getFieldName(operand);
         if (field == null) {
             return new BsonDocument();
         }
         var values = new BsonArray();
-        List<BsonDocument> alternatives = new ArrayList<>();
         for (Expr candidate : candidates) {
             BsonValue value = toBsonValue(candidate);
-            if (value == null) {
+            List<BsonValue> equalValues = value == null ? null : EqualValues.listValues(value);
+            if (equalValues == null) {
                 return new BsonDocument();
             }
-            values.add(value);
-            if (value.isString()) {
-                alternatives.add(createFilter(field, "$not", new BsonDocument("$type", new BsonString("string"))));
-                alternatives.add(createTypeFilter(field, "array"));
-            } else {
-                double number = value.asNumber().doubleValue();
-                if (number == 0 || number == 1) {
-                    values.add(BsonBoolean.valueOf(number == 1));
-                }
-                alternatives.add(createTypeFilter(field, "timestamp"));
-            }
+            values.addAll(equalValues);
         }
-        alternatives.add(0, createFilter(field, "$in", values));
-        return uniteFilters(alternatives);
+        return createFilter(field, "$in", values);
     }
 
     /** Returns null unless {@code expression} is a document field that a query filter can name. */
@@ -129,7 +129,7 @@ public final class ScanFilters {
         if (value instanceof Long integer) {
             return new BsonInt64(integer);
         }
-        return value instanceof Double real ? new BsonDouble(real) : null;
+        return value instanceof Double real && Double.isFinite(real) ? new BsonDouble(real) : null;
     }
 
     private static BsonDocument combineFilters(String operator, List<BsonDocument> filters) {
@@ -139,10 +139,6 @@ public final class ScanFilters {
             case 1 -> distinctFilters.get(0);
             default -> new BsonDocument(operator, new BsonArray(distinctFilters));
         };
-    }
-
-    private static BsonDocument createTypeFilter(String field, String typeAlias) {
-        return createFilter(field, "$type", new BsonString(typeAlias));
     }
 
     private static BsonDocument createFilter(String field, String operator, BsonValue operand) {

@@ -66,13 +66,9 @@ final class ExclusionExpression {
         BsonValue operand = requireNonNull(condition.get(operator));
         requiredTypes.putIfAbsent(field, SCALAR_TYPES);
         return switch (operator) {
-            case "$not" -> createCall("$not", translateCondition(field, operand.asDocument()));
-            case "$type" ->
-                SCALAR_TYPES.contains(operand)
-                        ? createComparison("$eq", createCall("$type", field), operand)
-                        : BsonBoolean.FALSE;
+            case "$type" -> createComparison("$in", createCall("$type", field), operand.asArray());
             case "$eq", "$in" -> createComparison(operator, field, operand);
-            case "$lt", "$gte" -> {
+            case "$lt", "$lte", "$gt", "$gte" -> {
                 checkArgument(operand.isNumber(), "%s needs a number, found %s.", operator, operand);
                 requiredTypes.put(field, ORDERED_TYPES);
                 yield createComparison(operator, field, operand);
