@@ -84,9 +84,9 @@ public final class ServiceNode implements AutoCloseable {
         ClusterNode cluster = addService(ClusterNode.start(config.cluster(), rpc, meters, onFatalError));
         FeedClient feeds = addService(FeedClient.start(cluster));
         SentinelService sentinel = addService(SentinelService.start(cluster, source, config.sentinel()));
-        StorageService storageService = config.cluster().roles().contains(Role.STORAGE)
-                ? addService(StorageService.start(cluster, feeds, rocks, config.storage()))
-                : null;
+        if (config.cluster().roles().contains(Role.STORAGE)) {
+            addService(StorageService.start(cluster, feeds, rocks, config.storage()));
+        }
         if (config.cluster().roles().contains(Role.REPLICATOR)) {
             IngestService ingest = addService(new IngestService(
                     cluster,
@@ -94,9 +94,6 @@ public final class ServiceNode implements AutoCloseable {
                     sentinel,
                     config.ingest(),
                     config.replicator().getIngestIntervals()));
-            if (storageService != null) {
-                storageService.setCopyYieldCondition(ingest::isReaderBehind);
-            }
             addService(ReplicatorService.start(
                     cluster,
                     source,

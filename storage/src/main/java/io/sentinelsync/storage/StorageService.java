@@ -31,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -84,11 +83,6 @@ public final class StorageService implements AutoCloseable {
                 replicas.values().stream()
                         .flatMap(replica -> replica.getStatistics().stream())
                         .toList());
-    }
-
-    /** Slows this node's partition copies to 5 MB/s while {@code condition} holds. It must be thread-safe and not block. */
-    public void setCopyYieldCondition(BooleanSupplier condition) {
-        environment.setCopyYieldCondition(condition);
     }
 
     /** Flushes and closes every store. */

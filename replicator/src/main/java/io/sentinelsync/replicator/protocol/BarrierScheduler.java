@@ -72,11 +72,9 @@ final class BarrierScheduler {
                 && document.barriers().contains(new Stamp.Barrier(streamId, nonce));
     }
 
-    /** Returns the barrier's round trip. */
-    long markObserved(long nowNanos) {
+    void markObserved(long nowNanos) {
         observedIndex = issuedIndex;
         roundTripNanos = nowNanos - issuedAtNanos;
-        return roundTripNanos;
     }
 
     boolean isObserved(long barrierIndex) {

@@ -11,10 +11,8 @@ import java.util.List;
  *
  * @param ranges pending ranges of one channel; not empty
  * @param allowsSplit whether the chunk may start inside a range, which leaves the stream with one more range
- * @param shouldYield whether clients wait for confirmations while barriers are slow
  */
-public record ChunkRequest(
-        List<PendingRange> ranges, int maxDocumentCount, boolean allowsSplit, Priority priority, boolean shouldYield) {
+public record ChunkRequest(List<PendingRange> ranges, int maxDocumentCount, boolean allowsSplit, Priority priority) {
     /** For which other streams a read may be delayed. */
     public enum Priority {
         /** No confirmation waits for the scan. It waits for any stream. */
@@ -33,20 +31,22 @@ public record ChunkRequest(
         return ranges.get(0).channel();
     }
 
+    /** The last field asks a worker of release 0.2.0 to slow down. Later workers follow their node's budget instead. */
     public void writeTo(BinaryWriter writer) {
         writer.writeList(ranges, PendingRange::writeTo)
                 .writeVarLong(maxDocumentCount)
                 .writeBoolean(allowsSplit)
                 .writeString(priority.name())
-                .writeBoolean(shouldYield);
+                .writeBoolean(false);
     }
 
     public static ChunkRequest readFrom(BinaryReader reader) {
-        return new ChunkRequest(
+        var request = new ChunkRequest(
                 reader.readList(PendingRange::readFrom),
                 reader.readVarInt(),
                 reader.readBoolean(),
-                Priority.valueOf(reader.readString()),
-                reader.readBoolean());
+                Priority.valueOf(reader.readString()));
+        reader.readBoolean();
+        return request;
     }
 }

@@ -59,7 +59,7 @@ final class ChunkScheduler {
     }
 
     /** Sends a request on each idle channel, with {@code sentinel}, the event that was just applied, as its low watermark. */
-    void startReads(SentinelId sentinel, ResourceLimits limits, ChunkRequest.Priority priority, boolean shouldYield) {
+    void startReads(SentinelId sentinel, ResourceLimits limits, ChunkRequest.Priority priority) {
         long digestBytes = limits.scanBytes() / 2 / ranges.getChannels().size();
         int maxDocumentCount = Ints.saturatedCast(Math.max(1, digestBytes / digestBytesPerDocument));
         for (int channel : ranges.getChannels()) {
@@ -67,8 +67,7 @@ final class ChunkScheduler {
                 List<PendingRange> offered = ranges.listRanges(channel, MAX_OFFERED_RANGES);
                 scans.put(channel, new ChunkScan(++lastScanId, sentinel, offered));
                 boolean allowsSplit = ranges.getCount() < MAX_RANGE_COUNT;
-                effects.readChunk(
-                        lastScanId, new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority, shouldYield));
+                effects.readChunk(lastScanId, new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority));
             }
         }
     }

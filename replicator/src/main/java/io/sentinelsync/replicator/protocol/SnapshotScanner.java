@@ -179,9 +179,9 @@ final class SnapshotScanner {
         return barriers.isObserved(pollBarrierIndex) && chunks.canStartRead(nowNanos);
     }
 
-    void startReads(SentinelId sentinel, ResourceLimits limits, boolean isUrgent, boolean shouldYield) {
+    void startReads(SentinelId sentinel, ResourceLimits limits, boolean isUrgent) {
         Priority urgency = estimatedDocumentCount < MIN_SHARED_DOCUMENT_COUNT ? Priority.IMMEDIATE : Priority.URGENT;
-        chunks.startReads(sentinel, limits, isUrgent ? urgency : Priority.BACKGROUND, shouldYield);
+        chunks.startReads(sentinel, limits, isUrgent ? urgency : Priority.BACKGROUND);
     }
 
     void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {

@@ -19,7 +19,6 @@ import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
-import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -62,8 +61,6 @@ public final class StreamProtocol {
     private final CommitPacer pacer;
     private final SnapshotScanner scanner;
     private final SentinelValidator validator;
-    private final YieldDetector yieldDetector = new YieldDetector();
-    private final String ruleSet;
     private ResourceLimits limits;
     private long floorCheckpointId;
     private long ruleSetCounter;
@@ -87,7 +84,6 @@ public final class StreamProtocol {
             long nowNanos) {
         this.effects = effects;
         this.limits = limits;
-        this.ruleSet = ruleSet;
         stallTimeoutNanos = settings.stallTimeout().toNanos();
         index = new IndexOverlay(appliedIndex, random.nextLong());
         index.setCacheBytes(limits.cacheBytes());
@@ -342,7 +338,7 @@ public final class StreamProtocol {
         position.advancePosition(token, sentinel.getId(), nowNanos);
         sequencer.observeSentinel(sentinel);
         if (isOwnBarrier) {
-            yieldDetector.recordRoundTrip(barriers.markObserved(nowNanos));
+            barriers.markObserved(nowNanos);
         }
         if (!position.hasPosition()) {
             return;
@@ -367,14 +363,8 @@ public final class StreamProtocol {
 
     private void startReads(SentinelDocument sentinel, long nowNanos) {
         boolean isUrgent = sequencer.getState() == StreamState.RESNAPSHOTTING;
-        for (Stamp.CheckpointRequest request : sentinel.requests()) {
-            if (!isUrgent || !request.ruleSet().equals(ruleSet)) {
-                yieldDetector.recordRequest(nowNanos);
-                break;
-            }
-        }
         if (!areScansPaused && scanner.canStartRead(nowNanos)) {
-            scanner.startReads(sentinel.getId(), limits, isUrgent, yieldDetector.shouldYield(nowNanos));
+            scanner.startReads(sentinel.getId(), limits, isUrgent);
         }
     }
 

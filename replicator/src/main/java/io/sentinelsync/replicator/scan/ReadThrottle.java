@@ -2,8 +2,9 @@ package io.sentinelsync.replicator.scan;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.BackgroundBudget.Work;
 import io.sentinelsync.replicator.protocol.EncodedChunk;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,38 +38,41 @@ final class ReadThrottle {
     private record ReadSize(long documentCount, int streamCount) {}
 
     private final WorkerLimits limits;
+    private final BackgroundBudget budget;
     private final Map<String, ReadSize> readSizes = new HashMap<>();
-    private int maxReadCount;
     private int readCount;
-    private boolean isYielding;
+    private long lastReadBytes;
     private long nextReadNanos;
 
-    ReadThrottle(WorkerLimits limits, long nowNanos) {
+    ReadThrottle(WorkerLimits limits, BackgroundBudget budget, long nowNanos) {
         this.limits = limits;
-        maxReadCount = limits.readCount();
+        this.budget = budget;
         nextReadNanos = nowNanos;
     }
 
-    /** An urgent stream gets one read beyond the others, so that a small scan never waits for a large one's. */
+    /** Returns whether the worker's own limits allow a read. An urgent stream gets one read beyond the others, so that a small scan never waits for a large one's. */
     boolean canStartRead(boolean isUrgent, long nowNanos) {
-        return readCount < maxReadCount + (isUrgent ? 1 : 0) && nowNanos - nextReadNanos >= 0;
+        return readCount < limits.readCount() + (isUrgent ? 1 : 0) && nowNanos - nextReadNanos >= 0;
+    }
+
+    boolean hasBudget(boolean isUrgent, long nowNanos) {
+        return budget.getWaitNanos(selectWork(isUrgent), nowNanos) == 0;
     }
 
     long getReadingBytes() {
         return readCount * limits.getChunkBytes();
     }
 
-    /** With {@code shouldYield} the number of concurrent reads halves; otherwise it grows by one. */
     Permit startRead(
             String collection,
             int streamCount,
             int maxDocumentCount,
-            boolean shouldYield,
+            boolean isUrgent,
             int workerCount,
             long nowNanos) {
         readCount++;
-        isYielding = shouldYield && maxReadCount == 1;
-        maxReadCount = Ints.constrainToRange(shouldYield ? maxReadCount / 2 : maxReadCount + 1, 1, limits.readCount());
+        // The size of this read is unknown, so it pays for as many bytes as the last one had.
+        budget.chargeBytes(selectWork(isUrgent), lastReadBytes, nowNanos);
         long chunkBytes = limits.getChunkBytes();
         double nanosPerByte = 0;
         if (limits.clusterBytesPerSecond() > 0) {
@@ -94,6 +98,7 @@ final class ReadThrottle {
      * @param rowBytes the size of the rows of all streams, which may be twice that of a chunk
      */
     void recordSize(Permit permit, int documentCount, long sourceBytes, long rowBytes, long replyNanos) {
+        lastReadBytes = Math.max(sourceBytes, rowBytes);
         nextReadNanos += (long) ((sourceBytes - permit.chunkBytes()) * permit.nanosPerByte());
         long countInTime = permit.documentCount() * TARGET_READ_NANOS / Math.max(1, replyNanos - permit.startNanos());
         long count = Math.max(MIN_TIMED_DOCUMENT_COUNT, countInTime);
@@ -110,12 +115,11 @@ final class ReadThrottle {
         readSizes.put(permit.collection(), new ReadSize(count, permit.streamCount()));
     }
 
-    /** A worker that must yield with one read left pauses for as long as that read took, up to its target time. */
-    void finishRead(Permit permit, long nowNanos) {
+    void finishRead() {
         readCount--;
-        long resumeNanos = nowNanos + Math.min(TARGET_READ_NANOS, nowNanos - permit.startNanos());
-        if (isYielding && resumeNanos - nextReadNanos > 0) {
-            nextReadNanos = resumeNanos;
-        }
+    }
+
+    private static Work selectWork(boolean isUrgent) {
+        return isUrgent ? Work.RESNAPSHOT : Work.FIRST_SNAPSHOT;
     }
 }

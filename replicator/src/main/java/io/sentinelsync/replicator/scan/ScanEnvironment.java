@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.scan;
 
 import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,8 @@ public interface ScanEnvironment {
 
     /** Returns the monotonic time, which drives only pacing and retries (I2). */
     long getNanos();
+
+    BackgroundBudget getBackgroundBudget();
 
     /** Runs {@code task}, which must not block, after {@code delayNanos}. */
     void scheduleTask(long delayNanos, Runnable task);

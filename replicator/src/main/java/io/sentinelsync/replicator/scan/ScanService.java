@@ -14,6 +14,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -105,6 +106,11 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     @Override
     public NodeId getNodeId() {
         return cluster.getNodeId();
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return cluster.getBackgroundBudget();
     }
 
     @Override

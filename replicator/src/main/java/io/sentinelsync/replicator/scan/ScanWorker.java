@@ -104,7 +104,7 @@ public final class ScanWorker {
         this.source = source;
         this.environment = environment;
         this.limits = limits;
-        throttle = new ReadThrottle(limits, environment.getNanos());
+        throttle = new ReadThrottle(limits, environment.getBackgroundBudget(), environment.getNanos());
         lastReadId = firstReadId;
     }
 
@@ -188,7 +188,9 @@ public final class ScanWorker {
                 urgentBytes += participant.request.isUrgent() ? participant.getHeldBytes() : 0;
             }
         }
-        if (best == null || !throttle.canStartRead(best.getFirst().request.isUrgent(), nowNanos)) {
+        if (best == null
+                || !throttle.canStartRead(best.getFirst().request.isUrgent(), nowNanos)
+                || !throttle.hasBudget(best.getFirst().request.isUrgent(), nowNanos)) {
             return null;
         }
         if (usedBytes < limits.memoryBytes()) {
@@ -214,7 +216,7 @@ public final class ScanWorker {
                         .mapToInt(member -> member.request.maxDocumentCount())
                         .min()
                         .orElseThrow(),
-                members.stream().anyMatch(member -> member.request.shouldYield()),
+                members.stream().anyMatch(member -> member.request.isUrgent()),
                 Math.max(1, environment.listWorkers().size()),
                 nowNanos);
         long readId = ++lastReadId;
@@ -273,7 +275,7 @@ public final class ScanWorker {
             Read read, Permit permit, @Nullable Chunk chunk, long rowBytes, long replyNanos) {
         int documentCount = chunk == null ? 0 : chunk.documents().size();
         throttle.recordSize(permit, documentCount, chunk == null ? 0 : chunk.countBytes(), rowBytes, replyNanos);
-        throttle.finishRead(permit, environment.getNanos());
+        throttle.finishRead();
         advanceChannel(read.range().channel());
     }
 

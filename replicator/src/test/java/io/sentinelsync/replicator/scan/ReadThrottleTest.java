@@ -4,33 +4,41 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.core.BackgroundBudget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadThrottleTest {
-    private static final long READ_NANOS = MILLISECONDS.toNanos(100);
-
-    private final ReadThrottle throttle = new ReadThrottle(new WorkerLimits(64 << 20, 8, 0), 0);
+    private final BackgroundBudget budget = new BackgroundBudget(1, 0);
+    private final ReadThrottle throttle = new ReadThrottle(new WorkerLimits(64 << 20, 8, 0), budget, 0);
 
     @Test
-    void yieldsDownToOneReadWithPausesAndRecovers() {
-        long nowNanos = 0;
-        for (int count = 0; count < 4; count++) {
-            assertThat(throttle.canStartRead(false, nowNanos)).isTrue();
-            ReadThrottle.Permit permit = throttle.startRead("orders", 1, 1000, true, 1, nowNanos);
-            nowNanos += READ_NANOS;
-            throttle.finishRead(permit, nowNanos);
-        }
-        assertThat(throttle.canStartRead(false, nowNanos + READ_NANOS - 1)).isFalse();
-
+    void allowsOneMoreReadForUrgentStream() {
         int readCount = 0;
-        while (throttle.canStartRead(false, nowNanos + READ_NANOS)) {
-            throttle.startRead("orders", 1, 1000, false, 1, nowNanos + READ_NANOS);
+        while (throttle.canStartRead(false, 0)) {
+            throttle.startRead("orders", 1, 1000, false, 1, 0);
             readCount++;
         }
         assertThat(readCount).isEqualTo(8);
-        assertThat(throttle.canStartRead(true, nowNanos + READ_NANOS)).isTrue();
+        assertThat(throttle.canStartRead(true, 0)).isTrue();
+    }
+
+    /** Each read takes 5 s at the source and returns 1 MB. The lowest rates of one core are 2 and 3 MB/s. The last 60 s count. */
+    @ParameterizedTest
+    @CsvSource({"0, false, 3000, 3000", "10, false, 118, 122", "10, true, 178, 182"})
+    void admitsReadsByLocalSchedulingDelayAndPriority(long delayMillis, boolean isUrgent, int minCount, int maxCount) {
+        int readCount = 0;
+        for (long nowNanos = 0; nowNanos < SECONDS.toNanos(70); nowNanos += BackgroundBudget.SAMPLE_PERIOD_NANOS) {
+            budget.recordDelays(MILLISECONDS.toNanos(delayMillis), 0, nowNanos);
+            if (throttle.hasBudget(isUrgent, nowNanos)) {
+                ReadThrottle.Permit permit = throttle.startRead("orders", 1, 1000, isUrgent, 1, nowNanos);
+                throttle.recordSize(permit, 1000, 1_000_000, 0, nowNanos + SECONDS.toNanos(5));
+                throttle.finishRead();
+                readCount += nowNanos >= SECONDS.toNanos(10) ? 1 : 0;
+            }
+        }
+        assertThat(readCount).isBetween(minCount, maxCount);
     }
 
     @ParameterizedTest

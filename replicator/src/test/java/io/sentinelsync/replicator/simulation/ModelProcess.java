@@ -2,6 +2,7 @@ package io.sentinelsync.replicator.simulation;
 
 import io.sentinelsync.cluster.rpc.RpcError;
 import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -24,6 +25,7 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
     private final Simulation simulation;
     private final EventLoop loop;
     private final NodeId id;
+    private final BackgroundBudget budget;
     private long pausedUntilNanos = Long.MIN_VALUE;
     private boolean isCrashed;
 
@@ -31,6 +33,7 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
         this.id = id;
         this.simulation = simulation;
         loop = simulation.loop;
+        budget = new BackgroundBudget(1, loop.getNanos());
     }
 
     void crashProcess() {
@@ -101,6 +104,11 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
 
     void receiveMessage(Runnable action) {
         loop.sendMessage(() -> runTask(action));
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return budget;
     }
 
     @Override

@@ -34,8 +34,7 @@ class WorkerExpiryTest extends ScenarioTestBase {
                 List.of(new PendingRange(ORDERS, KeyRange.ALL, DOCUMENT_COUNT, channel)),
                 1,
                 true,
-                ChunkRequest.Priority.BACKGROUND,
-                false);
+                ChunkRequest.Priority.BACKGROUND);
         var response = worker.handleRequest(ScanMethods.READ_CHUNK, new ReadRequest(stream.id, request));
         loop.runFor(Duration.ofSeconds(3));
         return response.getNow(Optional.empty()).isPresent();

@@ -68,7 +68,7 @@ final class CopySource {
         if (chunk.length() == 0) {
             closeSessionsIf(session::equals);
         } else {
-            throttle.acquireBytes(request.streamId(), chunk.length());
+            throttle.acquireBytes(chunk.length());
         }
         return chunk;
     }

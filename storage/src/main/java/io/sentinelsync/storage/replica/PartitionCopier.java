@@ -217,7 +217,7 @@ final class PartitionCopier {
         try (var partitionImport = new PartitionImport(store)) {
             Bytes chunk = awaitResponse(requestChunk.apply(0));
             for (long chunkIndex = 1; chunk.length() > 0; chunkIndex++) {
-                environment.importThrottle.acquireBytes(streamId, chunk.length());
+                environment.importThrottle.acquireBytes(chunk.length());
                 CompletableFuture<Bytes> nextChunk = requestChunk.apply(chunkIndex);
                 partitionImport.importChunk(chunk);
                 environment.copiedBytes.increment(chunk.length());

@@ -9,7 +9,6 @@ import io.sentinelsync.storage.StorageSettings;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What the replicas of one node share. */
@@ -37,26 +36,17 @@ public final class ReplicaEnvironment implements AutoCloseable {
     final ExecutorService compactionExecutor =
             Executors.newFixedThreadPool(COMPACTION_THREAD_COUNT, DaemonThreads.createFactory("storage-compaction-%d"));
 
-    private volatile BooleanSupplier copyYieldCondition = () -> false;
-
     public ReplicaEnvironment(ClusterContext cluster, Feeds feeds, RocksResources resources, StorageSettings settings) {
         this.cluster = cluster;
         this.feeds = feeds;
         this.resources = resources;
         this.settings = settings;
-        Supplier<CopyThrottle> createThrottle = () -> new CopyThrottle(
-                feeds,
-                cluster.getMeterRegistry(),
-                settings.copyBytesPerSecond(),
-                () -> copyYieldCondition.getAsBoolean());
+        Supplier<CopyThrottle> createThrottle =
+                () -> new CopyThrottle(cluster.getBackgroundBudget(), settings.copyBytesPerSecond());
         copySource = new CopySource(createThrottle.get(), settings.copyBytesPerSecond());
         importThrottle = createThrottle.get();
         appliedOperations = cluster.getMeterRegistry().counter("sentinelsync.storage.applied.operations");
         copiedBytes = cluster.getMeterRegistry().counter("sentinelsync.storage.copied.bytes");
-    }
-
-    public void setCopyYieldCondition(BooleanSupplier condition) {
-        copyYieldCondition = condition;
     }
 
     @Override
