@@ -124,7 +124,7 @@ public final class IngestService implements AutoCloseable {
         var direct = new CursorRouter.DirectSource() {
             @Override
             public CompletableFuture<?> prepareCollections() {
-                return CompletableFuture.runAsync(() -> source.prepareCollections(filter), Runnable::run);
+                return CompletableFuture.runAsync(() -> source.checkCollections(filter), Runnable::run);
             }
 
             @Override

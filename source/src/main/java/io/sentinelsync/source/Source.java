@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Source extends SentinelStore, AutoCloseable {
     /**
-     * Opens a cursor on the selected collections, which need not exist, and on the sentinel. On MongoDB it creates
-     * the named collections that are missing, and enables post-images where the user's roles allow it.
+     * Opens a cursor on the selected collections, which need not exist, and on the sentinel. It changes none of
+     * the selected collections. An update without a post-image arrives as a {@link ChangeEvent.Discontinuity}.
      *
      * @param resumeAfter the token of a sentinel event, or null to start at the present. A source can accept a token
      *     and still skip or repeat events
@@ -21,19 +21,19 @@ public interface Source extends SentinelStore, AutoCloseable {
 
     /**
      * Like {@link #openCursor}, for several streams. The state of one collection must not stop the others, so it does not
-     * prepare them. It prefers a secondary.
+     * check them. It prefers a secondary.
      *
      * @param readerIndex readers with consecutive indexes prefer different servers
      */
     ChangeCursor openSharedCursor(
             StreamId readerId, int readerIndex, CollectionFilter filter, @Nullable ResumeToken resumeAfter);
 
-    /** Checks and prepares the source and the selected collections as {@link #openCursor} does. */
-    void prepareCollections(CollectionFilter filter);
+    /** Checks the source and the selected collections as {@link #openCursor} does. */
+    void checkCollections(CollectionFilter filter);
 
     /**
      * Reads the sentinel and then, on the same server, the selected collections that exist. Fails as MISCONFIGURED if
-     * one of them cannot be replicated. On MongoDB it also enables post-images, and recreates a dropped collection.
+     * one of them cannot be replicated. On MongoDB it also enables post-images where it gets the lock at once.
      */
     CollectionListing listCollections(CollectionFilter filter);
 

@@ -1,6 +1,7 @@
 package io.sentinelsync.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.mongodb.client.model.Filters;
 import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
@@ -88,6 +89,21 @@ class SourceBehaviorIT extends FaultClusterFixture {
 
         simulator.clearFaults();
         checkAnswers(answers);
+    }
+
+    @Test
+    void withholdsAnswersWhileListCollectionsFails() {
+        writeNote("dropped", "content");
+        confirmEdit();
+        simulator.injectFault(new Fault.FailCommands(List.of("listCollections"), 91, 1, UNTIL_CLEARED));
+        waitForState("stalled");
+        notes.drop();
+
+        CompletableFuture<Long> answer = requestAnswer(RULE_SET, USER_ID);
+        await().during(Duration.ofSeconds(1)).until(() -> !answer.isDone());
+        simulator.clearFaults();
+
+        checkAnswer(answer.join());
     }
 
     @AfterEach

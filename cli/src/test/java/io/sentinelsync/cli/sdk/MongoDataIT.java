@@ -186,15 +186,22 @@ class MongoDataIT {
     }
 
     @Test
-    void replicatesCollectionCreatedLaterWithoutResnapshot() throws IOException {
-        try (SdkTablet tablet = deployAndConnect("later", "SELECT _id AS id, version FROM later")) {
+    void createsNoCollectionAndScansOneWhoseUpdateLackedPostImage() throws IOException {
+        try (SdkTablet tablet = deployAndConnect("later", "SELECT _id AS id, version FROM later");
+                ClientSession session = server.getClient().startSession()) {
+            assertThat(server.getClient().getDatabase(DATABASE).listCollectionNames())
+                    .doesNotContain("later");
             MongoCollection<BsonDocument> later = server.getCollection(DATABASE, "later");
-            later.insertOne(BsonDocument.parse("{_id: 'a', version: 1}"));
-            later.updateOne(new BsonDocument(), BsonDocument.parse("{$inc: {version: 1}}"));
+            session.withTransaction(() -> {
+                later.insertOne(session, BsonDocument.parse("{_id: 'a', version: 1}"));
+                return later.updateOne(session, new BsonDocument(), BsonDocument.parse("{$inc: {version: 1}}"));
+            });
 
-            tablet.waitForValues("SELECT data ->> 'version' FROM ps_untyped", "2");
+            await().atMost(TIMEOUT).until(() -> !tablet.queryValues(ROW_COUNT).contains("0"));
+            assertThat(tablet.queryValues("SELECT data ->> 'version' FROM ps_untyped"))
+                    .containsExactly("2");
         }
-        assertThat(getResnapshotCount("later")).isZero();
+        assertThat(getResnapshotCount("later")).isEqualTo(1);
     }
 
     @Test

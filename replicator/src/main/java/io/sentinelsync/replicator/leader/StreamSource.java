@@ -55,10 +55,6 @@ public final class StreamSource {
     }
 
     List<StreamEvent> evaluateEvents(List<ChangeEvent> events) {
-        if (events.stream().anyMatch(ChangeEvent.Discontinuity.class::isInstance)) {
-            // While post-images are disabled a re-snapshot cannot help, so enable them or report the remedy.
-            source.prepareCollections(filter);
-        }
         return evaluator.evaluateEvents(events);
     }
 
@@ -70,6 +66,11 @@ public final class StreamSource {
                 ranges.addAll(splitter.splitCollection(collection, scans));
             }
         }
-        return new CollectionPoll(SentinelDocument.parse(listing.sentinel()), listing.collections(), ranges);
+        return new CollectionPoll(
+                SentinelDocument.parse(listing.sentinel()),
+                listing.collections(),
+                ranges,
+                listing.hasSilentChanges(),
+                listing.postImageTimeout());
     }
 }

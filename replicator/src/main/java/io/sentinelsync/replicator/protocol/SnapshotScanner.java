@@ -40,7 +40,7 @@ final class SnapshotScanner {
     private final StreamEffects effects;
     private final long pollIntervalNanos;
     private final CollectionCatalog catalog;
-    private final FailureStreak pollFailures;
+    private final PollHealth pollHealth;
     private final FailureStreak readFailures;
     private final PendingRanges ranges = new PendingRanges();
     private final ChunkScheduler chunks;
@@ -67,7 +67,7 @@ final class SnapshotScanner {
         this.barriers = barriers;
         this.effects = effects;
         pollIntervalNanos = settings.collectionPollInterval().toNanos();
-        pollFailures = new FailureStreak(settings.stallTimeout().toNanos());
+        pollHealth = new PollHealth(settings.stallTimeout().toNanos());
         readFailures = new FailureStreak(settings.stallTimeout().toNanos());
         ScanPlan plan = ScanPlan.readFrom(appliedIndex);
         catalog = new CollectionCatalog(plan.identities(), IndexKeys.listCollections(appliedIndex));
@@ -86,7 +86,7 @@ final class SnapshotScanner {
         rescanCollections(scope, nowNanos);
         discardReads(nowNanos);
         readFailures.recordSuccess();
-        pollFailures.recordSuccess();
+        pollHealth.clearFailures();
         setReason(newReason, true);
     }
 
@@ -143,16 +143,18 @@ final class SnapshotScanner {
     void pollIfDue(SentinelId lastSentinel, long nowNanos) {
         if (pendingPoll == null
                 && nowNanos - nextPollNanos >= 0
-                && pollFailures.isRetryDue(nowNanos)
+                && pollHealth.isRetryDue(nowNanos)
                 && barriers.isObserved(pollBarrierIndex)) {
             pendingPoll = new PendingPoll(++lastPollId, lastSentinel, ranges.getCount() == 0);
+            pollHealth.recordRequest(nowNanos);
             effects.pollCollections(lastPollId, catalog.getIdentities().keySet());
         }
     }
 
     void completePoll(long pollId, CollectionPoll poll, long nowNanos) {
         PendingPoll request = takePoll(pollId);
-        if (request == null || !pollFailures.checkFreshness(poll.sentinel(), request.lowWatermark(), nowNanos)) {
+        boolean isSnapshotting = sequencer.getState() != StreamState.STREAMING;
+        if (request == null || !pollHealth.checkReply(poll, request.lowWatermark(), isSnapshotting, nowNanos)) {
             return;
         }
         nextPollNanos = nowNanos + pollIntervalNanos;
@@ -170,7 +172,7 @@ final class SnapshotScanner {
 
     void failPoll(long pollId, Throwable failure, long nowNanos) {
         if (takePoll(pollId) != null) {
-            pollFailures.recordFailure(failure, nowNanos);
+            pollHealth.recordFailure(failure, nowNanos);
         }
     }
 
@@ -238,6 +240,16 @@ final class SnapshotScanner {
         return true;
     }
 
+    /**
+     * Returns whether the sentinel event that was just applied may become a checkpoint. If the source reports no drops or
+     * renames, only polls and scans find them, so a stream whose polls or scans have stalled cannot vouch for its rows.
+     */
+    boolean allowsCheckpoint(long nowNanos) {
+        return sequencer.getState() == StreamState.STREAMING
+                ? !pollHealth.hasSilentChanges() || findStall(nowNanos) == null
+                : isComplete();
+    }
+
     /** Returns whether the index equals the source at the stream's position. */
     boolean isComplete() {
         return barriers.isObserved(completionBarrierIndex);
@@ -272,7 +284,7 @@ final class SnapshotScanner {
 
     @Nullable
     Reason findStall(long nowNanos) {
-        Reason stall = pollFailures.findStall(nowNanos);
+        Reason stall = pollHealth.findStall(nowNanos);
         return stall != null ? stall : readFailures.findStall(nowNanos);
     }
 
@@ -280,6 +292,9 @@ final class SnapshotScanner {
         List<PendingRange> removed = ranges.removeCollections(collections);
         chunks.withdrawCollections(collections);
         removed.forEach(range -> estimatedDocumentCount -= range.estimatedDocumentCount());
+        if (ranges.getCount() == 0) {
+            readFailures.recordSuccess();
+        }
         return removed;
     }
 

@@ -344,7 +344,7 @@ public final class StreamProtocol {
             return;
         }
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
-        if ((isStreaming || scanner.isComplete()) && sequencer.createCheckpoint(floorCheckpointId)) {
+        if (scanner.allowsCheckpoint(nowNanos) && sequencer.createCheckpoint(floorCheckpointId)) {
             boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
             if (isFirstOfTerm) {
                 hasPublishedOwnBarrier = true;

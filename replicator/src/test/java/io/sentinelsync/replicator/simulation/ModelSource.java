@@ -145,6 +145,8 @@ final class ModelSource {
     boolean advancesHeldCursors;
 
     boolean reportsIdentities = true;
+    boolean hasSilentChanges = true;
+    SourceException postImageTimeout;
     int maxReadLagCommits;
     double splitLossProbability;
 
@@ -205,6 +207,12 @@ final class ModelSource {
         List<String> names = target == null ? List.of(collection) : List.of(collection, target);
         commit.dataEvent =
                 isReported ? new ChangeEvent.Discontinuity("A collection was dropped or renamed.", names) : null;
+    }
+
+    /** Creates {@code collection} with one document and no event, as a rename from outside the rules does. */
+    void renameIntoRules(String collection, int ownerMask) {
+        putDocument(collection, 0, ownerMask, false);
+        getLastCommit().dataEvent = null;
     }
 
     /** Writes a document, and reports that as a source that has stored no post-image does. */
@@ -310,7 +318,8 @@ final class ModelSource {
                 ranges.addAll(splits.computeIfAbsent(stored.identity(), unused -> splitCollection(name, stored)));
             }
         });
-        return new CollectionPoll(SentinelDocument.parse(state.sentinel), collections, ranges);
+        return new CollectionPoll(
+                SentinelDocument.parse(state.sentinel), collections, ranges, hasSilentChanges, postImageTimeout);
     }
 
     private List<PendingRange> splitCollection(String name, StoredCollection stored) {

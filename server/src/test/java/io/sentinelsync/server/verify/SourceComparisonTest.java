@@ -91,7 +91,7 @@ class SourceComparisonTest {
                 yield encodeSentinel(counter - 2);
             }
             case "listCollections" ->
-                new CollectionListing(encodeSentinel(counter), List.of(new CollectionInfo("jobs", "")));
+                new CollectionListing(encodeSentinel(counter), List.of(new CollectionInfo("jobs", "")), false, null);
             case "readChunk" -> chunks.remove();
             default -> throw new UnsupportedOperationException(method.getName());
         });

@@ -2,18 +2,14 @@ package io.sentinelsync.source.mongo;
 
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.source.CollectionFilter;
-import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -21,24 +17,16 @@ import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Reads the collections of the replicated database and prepares them for replication. Not thread-safe. */
+/** Reads and checks the collections of the replicated database. It creates only the sentinel's. Not thread-safe. */
 final class Catalog {
-    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
     private static final String POST_IMAGES_OPTION = "changeStreamPreAndPostImages";
+
+    /** Only the service uses the sentinel's collection, so a wait for its lock delays no operation of the application. */
+    private static final int SENTINEL_MAX_TIME_MILLIS = 500;
 
     private final PinnedSession session;
     private final Dialect dialect;
-    private final Set<String> preparedNames = new HashSet<>();
-
-    /** Decides whether to create a collection that the rules name. */
-    interface CreationPolicy {
-        CreationPolicy NEVER = (collection, exists) -> false;
-
-        boolean shouldCreate(String collection, boolean exists);
-    }
 
     /** One result of listCollections. */
     record Entry(
@@ -91,50 +79,11 @@ final class Catalog {
                 .toList();
     }
 
-    /**
-     * Ensures that every future event of the selected collections has a post-image, and returns those that exist. Fails
-     * with the first that cannot be replicated.
-     *
-     * @param creationPolicy receives the collections that {@code filter} names and selects those to create
-     */
-    List<CollectionInfo> prepareCollections(CollectionFilter filter, CreationPolicy creationPolicy) {
+    /** Returns the selected collections, and fails with the first that cannot be replicated even with post-images. */
+    List<Entry> listSupportedEntries(CollectionFilter filter) {
         List<Entry> entries = listEntries(filter);
-        if (dialect == Dialect.MONGODB) {
-            Set<String> existing = entries.stream().map(Entry::name).collect(Collectors.toSet());
-            boolean hasCreated = false;
-            for (String name : filter.names()) {
-                if (filter.matchesCollection(name) && creationPolicy.shouldCreate(name, existing.contains(name))) {
-                    hasCreated |= tryPostImagesCommand("create", name);
-                }
-            }
-            if (hasCreated) {
-                return prepareCollections(filter, creationPolicy);
-            }
-        }
-        for (Entry entry : entries) {
-            if (!enablePostImages(entry)) {
-                checkEntry(entry);
-            }
-            preparedNames.add(entry.name());
-        }
-        return entries.stream()
-                .map(entry -> new CollectionInfo(entry.name(), entry.identity()))
-                .toList();
-    }
-
-    /**
-     * Enables post-images, if the user may, on a collection that has appeared since {@link #prepareCollections}. A cursor
-     * calls this at each write, so that it usually precedes the first update of a collection that an insert created.
-     */
-    void prepareNewCollection(String collection) {
-        if (dialect == Dialect.MONGODB && preparedNames.add(collection)) {
-            findEntry(collection).ifPresent(this::enablePostImages);
-        }
-    }
-
-    /** Makes {@link #prepareNewCollection} treat {@code collections} as new, because they may have been replaced. */
-    void forgetCollections(List<String> collections) {
-        collections.forEach(preparedNames::remove);
+        entries.forEach(this::checkSupported);
+        return entries;
     }
 
     Optional<Entry> findEntry(String collection) {
@@ -144,6 +93,26 @@ final class Catalog {
     }
 
     void checkEntry(Entry entry) {
+        checkSupported(entry);
+        if (lacksPostImages(entry)) {
+            throw new SourceException(
+                    SourceError.POST_IMAGES_DISABLED,
+                    "The collection %s.%s stores no post-images, so its updates cannot be replicated in order."
+                            .formatted(session.getDatabase(), entry.name()),
+                    "%s, or grant the user the role dbAdmin there. Replication then continues by itself."
+                            .formatted(describeManualCommand(entry)));
+        }
+    }
+
+    /** Tells an operator how to enable post-images on {@code entry}. */
+    String describeManualCommand(Entry entry) {
+        return "in the database %s, run db.runCommand(%s)"
+                .formatted(
+                        session.getDatabase(),
+                        createPostImagesCommand("collMod", entry.name()).toJson());
+    }
+
+    private void checkSupported(Entry entry) {
         String namespace = session.getDatabase() + "." + entry.name();
         if (!entry.hasChangeEvents()) {
             throw new SourceException(
@@ -157,17 +126,6 @@ final class Catalog {
                     "The collection %s has a shard key, so several of its documents can have the same _id."
                             .formatted(namespace),
                     "copy its documents to a collection without a shard key, or leave it out of the sync rules.");
-        }
-        if (lacksPostImages(entry)) {
-            throw new SourceException(
-                    SourceError.POST_IMAGES_DISABLED,
-                    "The collection %s stores no post-images, so its updates cannot be replicated in order."
-                            .formatted(namespace),
-                    "in the database %s, run db.runCommand(%s), or grant the user the role dbAdmin there. Replication then continues by itself."
-                            .formatted(
-                                    session.getDatabase(),
-                                    createPostImagesCommand("collMod", entry.name())
-                                            .toJson()));
         }
     }
 
@@ -198,8 +156,11 @@ final class Catalog {
             return;
         }
         try {
-            session.runCommand(
-                    createPostImagesCommand(entry.isPresent() ? "collMod" : "create", SentinelStore.COLLECTION));
+            if (entry.isPresent()) {
+                enablePostImages(entry.get(), SENTINEL_MAX_TIME_MILLIS);
+            } else {
+                session.runCommand(createPostImagesCommand("create", SentinelStore.COLLECTION));
+            }
         } catch (SourceException e) {
             if (entry.isPresent() && ServiceException.hasCode(e, SourceError.SOURCE_ACCESS_DENIED)) {
                 // The role readWrite lacks collMod, so give the operator the command.
@@ -211,28 +172,15 @@ final class Catalog {
         }
     }
 
-    private boolean lacksPostImages(Entry entry) {
+    boolean lacksPostImages(Entry entry) {
         return dialect == Dialect.MONGODB && entry.hasChangeEvents() && !entry.hasPostImages();
     }
 
-    /** Returns whether this call enabled them. */
-    private boolean enablePostImages(Entry entry) {
-        return lacksPostImages(entry) && tryPostImagesCommand("collMod", entry.name());
-    }
-
-    /** Returns false if the source refuses, because the user lacks the role or the application acted first. */
-    private boolean tryPostImagesCommand(String commandName, String collection) {
-        try {
-            session.runCommand(createPostImagesCommand(commandName, collection));
-            LOG.info("Enabled post-images on collection={} with command={}.", collection, commandName);
-            return true;
-        } catch (SourceException e) {
-            if (!DriverErrors.isRefusal(e)) {
-                throw e;
-            }
-            LOG.debug("The source refused command={} on collection={}.", commandName, collection, e);
-            return false;
-        }
+    /** Runs collMod. The write concern is 1, because {@code maxTimeMillis} would also limit the wait for replication. */
+    void enablePostImages(Entry entry, int maxTimeMillis) {
+        session.runCommand(createPostImagesCommand("collMod", entry.name())
+                .append("maxTimeMS", new BsonInt32(maxTimeMillis))
+                .append("writeConcern", new BsonDocument("w", new BsonInt32(1))));
     }
 
     /** An empty name in a privilege's resource stands for every name. */

@@ -29,8 +29,10 @@ final class ChangeStreamCommands {
             @Nullable ResumeToken resumeAfter) {
         BsonDocument options = switch (dialect) {
             case DOCUMENTDB -> BsonDocument.parse("{allChangesForCluster: true, fullDocument: 'updateLookup'}");
-            // Unlike 'required', this delivers the events before a missing post-image and names its collection.
-            case MONGODB -> BsonDocument.parse("{fullDocument: 'whenAvailable'}");
+            // Unlike 'required', 'whenAvailable' delivers the events before a missing post-image and names its
+            // collection.
+            // MongoDB marks the inserts of cloneCollectionAsCapped as a migration's, and omits those by default.
+            case MONGODB -> BsonDocument.parse("{fullDocument: 'whenAvailable', showMigrationEvents: true}");
         };
         if (resumeAfter != null) {
             options.append("resumeAfter", RawBson.wrapDocument(resumeAfter.bytes()));

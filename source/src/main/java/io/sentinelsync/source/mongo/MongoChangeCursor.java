@@ -6,7 +6,6 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
-import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
@@ -18,14 +17,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** A change stream read with raw getMore commands. It owns its reader and its catalog's session. */
+/** A change stream read with raw getMore commands. It owns its reader. */
 final class MongoChangeCursor implements ChangeCursor {
 
     private final RawEventReader reader;
-    private final Catalog catalog;
-    private final PinnedSession catalogSession;
+    private final Dialect dialect;
+    private final String database;
     private final CollectionFilter filter;
-    private final CollectionFilter required;
     private final ChangeEventParser parser;
     private final TimeoutLevel timeout;
     private final Executor cleaner;
@@ -34,20 +32,17 @@ final class MongoChangeCursor implements ChangeCursor {
     /** A failed getMore may have consumed a batch, so every later fetch repeats the failure instead of skipping it. */
     private @Nullable SourceException failure;
 
-    /** After a discontinuity, the cursor fails if a collection in {@code required} can no longer be replicated. */
     MongoChangeCursor(
             RawEventReader reader,
-            Catalog catalog,
-            PinnedSession catalogSession,
+            Dialect dialect,
+            String database,
             CollectionFilter filter,
-            CollectionFilter required,
             TimeoutLevel timeout,
             Executor cleaner) {
         this.reader = reader;
-        this.catalog = catalog;
-        this.catalogSession = catalogSession;
+        this.dialect = dialect;
+        this.database = database;
         this.filter = filter;
-        this.required = required;
         this.parser = new ChangeEventParser(filter);
         this.timeout = timeout;
         this.cleaner = cleaner;
@@ -83,8 +78,6 @@ final class MongoChangeCursor implements ChangeCursor {
     }
 
     private void openServerCursor(StreamId streamId, CollectionFilter selection, @Nullable ResumeToken resumeAfter) {
-        Dialect dialect = catalog.getDialect();
-        String database = catalog.getDatabase();
         try {
             reader.openCursor(
                     dialect == Dialect.DOCUMENTDB ? PinnedSession.ADMIN_DATABASE : database,
@@ -110,7 +103,6 @@ final class MongoChangeCursor implements ChangeCursor {
 
     private List<ChangeEvent> parseBatch(List<Bytes> rawEvents) {
         List<ChangeEvent> events = new ArrayList<>(rawEvents.size());
-        boolean needsPreparation = false;
         for (Bytes rawEvent : rawEvents) {
             ChangeEvent event = parser.parseEvent(rawEvent);
             if (event != null) {
@@ -118,27 +110,15 @@ final class MongoChangeCursor implements ChangeCursor {
             }
             if (event instanceof SentinelChange sentinel && sentinel.document() != null) {
                 timeout.recordSentinel(sentinel.document().computeHash(), System.nanoTime());
-            } else if (event instanceof DocumentChange change) {
-                catalog.prepareNewCollection(change.collection());
-            } else if (event instanceof Discontinuity discontinuity) {
-                catalog.forgetCollections(discontinuity.collections());
-                needsPreparation |= discontinuity.affects(required);
-                if (discontinuity.endsCursor()) {
-                    failure = new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, discontinuity.reason());
-                    break;
-                }
+            } else if (event instanceof Discontinuity discontinuity && discontinuity.endsCursor()) {
+                failure = new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, discontinuity.reason());
+                break;
             }
-        }
-        if (needsPreparation) {
-            // While post-images are disabled a re-snapshot cannot help, so enable them or report the remedy.
-            catalog.prepareCollections(required, Catalog.CreationPolicy.NEVER);
         }
         return events;
     }
 
     private synchronized void releaseResources() {
-        try (catalogSession) {
-            reader.close();
-        }
+        reader.close();
     }
 }

@@ -13,6 +13,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.KeyRange;
@@ -40,7 +41,7 @@ public final class MongoSource implements Source {
     private final SourceClients clients;
     private final SentinelCollection sentinel;
     private final Map<StreamId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
-    private final MissingCollections missingCollections = new MissingCollections();
+    private final PostImageEnabler postImageEnabler = new PostImageEnabler();
     private final TimeoutLevel scanTimeout;
     private final TimeoutLevel catalogTimeout;
     private final ExecutorService cursorExecutor =
@@ -86,11 +87,10 @@ public final class MongoSource implements Source {
     }
 
     @Override
-    public void prepareCollections(CollectionFilter filter) {
+    public void checkCollections(CollectionFilter filter) {
         runRead(
                 catalogTimeout,
-                session -> new Catalog(session, clients.detectDialect(session))
-                        .prepareCollections(filter, getCreationPolicy(true)));
+                session -> new Catalog(session, clients.detectDialect(session)).listSupportedEntries(filter));
     }
 
     private CursorHistory getHistory(StreamId streamId) {
@@ -106,17 +106,18 @@ public final class MongoSource implements Source {
             @Nullable ResumeToken resumeAfter) {
         CursorHistory history = getHistory(streamId);
         CollectionFilter required = isShared ? CollectionFilter.NONE : filter;
-        PinnedSession catalogSession = null;
         MongoChangeCursor cursor;
         try {
             Dialect dialect = clients.detectDialect(session);
             ServerAddress server = session.getServer();
             history.recordCursor(server, filter);
-            // The catalog enables post-images, which needs the primary even if the cursor is on a secondary.
-            catalogSession = clients.openReadSession(history.timeout(), candidate -> candidate.equals(server));
-            var catalog = new Catalog(catalogSession, dialect);
-            catalog.prepareCollections(required, getCreationPolicy(true));
-            catalog.prepareSentinelCollection();
+            // Creating the sentinel's collection needs the primary, even if the cursor is on a secondary.
+            try (PinnedSession catalogSession =
+                    clients.openReadSession(history.timeout(), candidate -> candidate.equals(server))) {
+                var catalog = new Catalog(catalogSession, dialect);
+                catalog.listSupportedEntries(required);
+                catalog.prepareSentinelCollection();
+            }
             RawEventReader reader = new ChangeBatchReader(clients, session, dialect, history, cursorExecutor);
             if (isShared && dialect == Dialect.MONGODB) {
                 List<RawEventReader> parts = new ArrayList<>(List.of(reader));
@@ -127,12 +128,9 @@ public final class MongoSource implements Source {
                 reader = new SplitEventReader(parts, history.splitPolicy(), cursorExecutor);
             }
             cursor = new MongoChangeCursor(
-                    reader, catalog, catalogSession, filter, required, history.timeout(), this::scheduleCleanup);
+                    reader, dialect, session.getDatabase(), filter, history.timeout(), this::scheduleCleanup);
         } catch (RuntimeException e) {
             session.close();
-            if (catalogSession != null) {
-                catalogSession.close();
-            }
             throw e;
         }
         try {
@@ -150,8 +148,14 @@ public final class MongoSource implements Source {
             Bytes sentinelDocument = SentinelCollection.readSentinel(session);
             // Streams poll this, so it also notices a source that gains a shard while their cursors stay open.
             var catalog = new Catalog(session, clients.detectDialect(session));
+            List<Catalog.Entry> entries = catalog.listSupportedEntries(filter);
             return new CollectionListing(
-                    sentinelDocument, catalog.prepareCollections(filter, getCreationPolicy(false)));
+                    sentinelDocument,
+                    entries.stream()
+                            .map(entry -> new CollectionInfo(entry.name(), entry.identity()))
+                            .toList(),
+                    catalog.getDialect() == Dialect.DOCUMENTDB,
+                    postImageEnabler.enablePostImages(catalog, entries));
         });
     }
 
@@ -233,11 +237,6 @@ public final class MongoSource implements Source {
             timeout.recordProgress(System.nanoTime());
             return result;
         }
-    }
-
-    private Catalog.CreationPolicy getCreationPolicy(boolean isOpeningCursor) {
-        return (collection, exists) ->
-                missingCollections.shouldCreate(collection, exists, isOpeningCursor, System.nanoTime());
     }
 
     private Catalog createCatalog(PinnedSession session) {

@@ -79,7 +79,7 @@ final class SourceChecker {
                         "collections",
                         Severity.WARNING,
                         "The collection %s.%s does not exist.".formatted(session.getDatabase(), name),
-                        "check its spelling in the sync rules. On MongoDB, replication creates it with post-images."));
+                        "check its spelling in the sync rules. It is replicated once the application creates it."));
             }
         }
     }

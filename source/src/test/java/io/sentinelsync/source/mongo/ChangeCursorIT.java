@@ -151,22 +151,17 @@ class ChangeCursorIT extends MongoSourceFixture {
     }
 
     @Test
-    void stopsAtUpdateWithoutPostImageUntilPostImagesAreEnabled() {
-        ResumeToken token;
-        injectFailure("collMod", 1000, "errorCode: 13");
-        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
-            token = writeFirstSentinel(cursor);
-            server.getCollection(database, "log.2_a").insertOne(FIRST_ID);
-            server.getCollection(database, "log.2_a").updateOne(FIRST_ID, INCREMENT);
-            assertFailsWith(SourceError.POST_IMAGES_DISABLED, "collMod", () -> fetchEvents(cursor, 2));
+    void deliversDocumentsOfCloneCollectionAsCapped() {
+        server.getCollection(database, "staging").insertOne(FIRST_ID);
+        try (ChangeCursor cursor = source.openSharedCursor(STREAM, 0, FILTER, null)) {
+            server.getClient()
+                    .getDatabase(database)
+                    .runCommand(BsonDocument.parse(
+                            "{cloneCollectionAsCapped: 'staging', toCollection: 'log.2_a', size: 4096}"));
+            source.replaceSentinel(null, createSentinel(1, 1));
+
+            assertThat(fetchEvents(cursor, 1)).first().isEqualTo(createChange("log.2_a", "{_id: 1}"));
         }
-        assertFailsWith(SourceError.POST_IMAGES_DISABLED, "log.2_a", () -> source.openCursor(STREAM, FILTER, token));
-        assertFailsWith(SourceError.POST_IMAGES_DISABLED, "log.2_a", () -> source.listCollections(FILTER));
-
-        server.enablePostImages(database, "log.2_a");
-
-        assertThat(reopenUntilFetched(source, token, 2))
-                .hasExactlyElementsOfTypes(DocumentChange.class, Discontinuity.class);
     }
 
     @ParameterizedTest

@@ -78,7 +78,7 @@ class CollectionScanIT extends MongoSourceFixture {
         source.replaceSentinel(null, createSentinel(1, 5));
         Bytes sentinel = RawBson.encodeDocument(createSentinel(1, 5));
 
-        assertThat(source.listCollections(FILTER)).isEqualTo(new CollectionListing(sentinel, List.of()));
+        assertThat(source.listCollections(FILTER)).isEqualTo(new CollectionListing(sentinel, List.of(), false, null));
         assertThat(source.estimateDocumentCount("orders")).isZero();
         assertThat(source.splitKeyRanges("orders", 4)).containsExactly(KeyRange.ALL);
         assertThat(source.readChunk(STREAM, "orders", KeyRange.ALL, new BsonDocument(), 10))

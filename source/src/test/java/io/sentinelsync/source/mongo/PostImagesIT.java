@@ -3,29 +3,30 @@ package io.sentinelsync.source.mongo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.SourceError;
+import java.util.List;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 
 /** Collections that the application creates with an insert, and so without post-images. */
 class PostImagesIT extends MongoSourceFixture {
     @Test
-    void createsNamedCollectionBeforeItsFirstInsert() {
-        injectFailure("collMod", 1000, "errorCode: 13");
-        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
-            updateDocument(insertDocument("orders"));
-
-            assertThat(fetchEvents(cursor, 2)).hasExactlyElementsOfTypes(DocumentChange.class, DocumentChange.class);
-        }
-    }
-
-    @Test
-    void enablesPostImagesOfExistingCollection() {
+    void reportsDiscontinuityUntilPollEnablesPostImages() {
         MongoCollection<BsonDocument> orders = insertDocument("orders");
         try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+            updateDocument(orders);
+            assertThat(fetchEvents(cursor, 1)).hasExactlyElementsOfTypes(Discontinuity.class);
+
+            pollUntilPostImagesAreEnabled();
             updateDocument(orders);
 
             assertThat(fetchEvents(cursor, 1)).hasExactlyElementsOfTypes(DocumentChange.class);
@@ -33,37 +34,69 @@ class PostImagesIT extends MongoSourceFixture {
     }
 
     @Test
-    void enablesPostImagesOfWildcardCollectionAtItsFirstEvent() {
-        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
-            MongoCollection<BsonDocument> log = insertDocument("log.2_a");
-            fetchEvents(cursor, 1);
-            updateDocument(log);
-
-            assertThat(fetchEvents(cursor, 1)).hasExactlyElementsOfTypes(DocumentChange.class);
-        }
-    }
-
-    @Test
-    void reportsDiscontinuityWithoutStallIfUpdatePrecedesFirstEvent() {
+    void failsOnlyPollIfUserCannotEnablePostImages() {
+        injectFailure("collMod", 1000, "errorCode: 13");
         try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
             updateDocument(insertDocument("log.2_a"));
 
             assertThat(fetchEvents(cursor, 2)).hasExactlyElementsOfTypes(DocumentChange.class, Discontinuity.class);
         }
-        assertThat(source.listCollections(FILTER).collections()).hasSize(2);
+        assertFailsWith(SourceError.POST_IMAGES_DISABLED, "collMod", () -> source.listCollections(FILTER));
+
+        server.enablePostImages(database, "log.2_a");
+
+        assertThat(source.listCollections(FILTER).collections()).hasSize(1);
+    }
+
+    /** Every step within the transaction would wait for its end if the service's collMod were waiting for the lock. */
+    @Test
+    void delaysNeitherCursorNorApplicationWhileTransactionIsOpen() {
+        try (ChangeCursor cursor = source.openSharedCursor(STREAM, 0, FILTER, null);
+                ClientSession transaction = server.getClient().startSession()) {
+            MongoCollection<BsonDocument> log = insertDocument("log.2_a");
+            transaction.startTransaction();
+            log.insertOne(transaction, new BsonDocument());
+
+            assertThat(fetchEvents(cursor, 1)).hasExactlyElementsOfTypes(DocumentChange.class);
+            source.checkCollections(FILTER);
+            assertThat(source.listCollections(FILTER).postImageTimeout())
+                    .hasFieldOrPropertyWithValue("code", SourceError.POST_IMAGES_PENDING.name())
+                    .hasMessageContaining("log.2_a");
+            try (ClientSession next = server.getClient().startSession()) {
+                next.withTransaction(() -> log.insertOne(next, new BsonDocument()));
+            }
+            transaction.commitTransaction();
+        }
+        pollUntilPostImagesAreEnabled();
     }
 
     @Test
-    void recreatesDroppedCollectionOnlyAfterDelay() {
-        source.openCursor(STREAM, FILTER, null).close();
-        server.getCollection(database, "orders").drop();
+    void createsOnlyItsOwnCollectionAndKeepsOptionsOfRestoredCollection() {
+        MongoDatabase data = server.getClient().getDatabase(database);
+        var filter = CollectionFilter.of(List.of("orders", "misspelled"), List.of());
+        server.createCollection(database, "orders");
+        source.listCollections(filter);
+        data.drop();
 
-        source.openCursor(STREAM, FILTER, null).close();
+        source.openCursor(STREAM, filter, null).close();
+        source.checkCollections(filter);
+        source.checkSource(filter);
+        assertThat(source.listCollections(filter).collections()).isEmpty();
+        assertThat(data.listCollectionNames()).containsExactly(SentinelStore.COLLECTION);
 
-        assertThat(server.getClient().getDatabase(database).listCollectionNames())
-                .doesNotContain("orders");
-        await().atMost(TIMEOUT)
-                .until(() -> source.listCollections(FILTER).collections().size() == 1);
+        data.runCommand(
+                BsonDocument.parse("{create: 'orders', validator: {n: {$type: 'int'}}, collation: {locale: 'fr'}}"));
+        pollUntilPostImagesAreEnabled();
+
+        assertThat(data.listCollections(BsonDocument.class)
+                        .filter(Filters.eq("name", "orders"))
+                        .first()
+                        .getDocument("options"))
+                .containsKeys("validator", "collation", "changeStreamPreAndPostImages");
+    }
+
+    private void pollUntilPostImagesAreEnabled() {
+        await().atMost(TIMEOUT).until(() -> source.listCollections(FILTER).postImageTimeout() == null);
     }
 
     private MongoCollection<BsonDocument> insertDocument(String name) {

@@ -64,9 +64,9 @@ class SecondaryCursorIT extends MongoSourceFixture {
     }
 
     @Test
-    void resumesOnOtherMemberWithPostImagesOfCollectionThatItPrepared() {
+    void resumesOnOtherMemberWithPostImages() {
         var settings = new SourceSettings(server.getUri() + "&readPreference=secondary", database, TIMEOUT);
-        MongoCollection<BsonDocument> log = server.getCollection(database, "log.2_new");
+        MongoCollection<BsonDocument> log = server.createCollection(database, "log.2_new");
         try (MongoSource reader = MongoSource.connect(settings)) {
             MongoServer firstServer;
             ResumeToken token;

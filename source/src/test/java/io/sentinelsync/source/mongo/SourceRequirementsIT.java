@@ -4,6 +4,7 @@ import static io.sentinelsync.source.mongo.MongoSourceFixture.FILTER;
 import static io.sentinelsync.source.mongo.MongoSourceFixture.STREAM;
 import static io.sentinelsync.source.mongo.MongoSourceFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -140,14 +141,15 @@ class SourceRequirementsIT {
         }
     }
 
-    /** The role readWrite creates collections with post-images; enabling them later takes an operator or dbAdmin. */
+    /** The role readWrite cannot enable post-images, which takes an operator or dbAdmin. */
     private static void checkPostImageRoles(MongoServer server, String uri) {
         try (MongoClient root = MongoClients.create("mongodb://root:root@" + server.getAddress());
                 MongoSource source = connectSource(uri)) {
             source.openCursor(STREAM, FILTER, null).close();
-            assertThat(source.listCollections(FILTER).collections())
-                    .map(CollectionInfo::name)
-                    .containsExactly("orders");
+            assertThat(source.listCollections(FILTER).collections()).isEmpty();
+            root.getDatabase(DATABASE)
+                    .runCommand(
+                            BsonDocument.parse("{create: 'orders', changeStreamPreAndPostImages: {enabled: true}}"));
 
             root.getDatabase(DATABASE).createCollection("log.2_a");
             assertFailsWith(SourceError.POST_IMAGES_DISABLED, "log.2_a", () -> source.listCollections(FILTER));
@@ -164,7 +166,10 @@ class SourceRequirementsIT {
                     .runCommand(BsonDocument.parse(
                             "{grantRolesToUser: 'readWrite', roles: [{role: 'dbAdmin', db: 'app'}]}"));
             assertThat(findErrors(uri)).isEmpty();
-            assertThat(source.listCollections(FILTER).collections()).hasSize(3);
+            assertThat(source.listCollections(FILTER).collections())
+                    .map(CollectionInfo::name)
+                    .containsExactly("log.2_a", "log.2_b", "orders");
+            await().until(() -> source.listCollections(FILTER).postImageTimeout() == null);
         }
     }
 

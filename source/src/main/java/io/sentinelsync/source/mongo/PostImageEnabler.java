@@ -1,0 +1,70 @@
+package io.sentinelsync.source.mongo;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.mongodb.MongoExecutionTimeoutException;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Enables post-images on the application's collections. The command needs an exclusive lock on the collection, and while
+ * it waits for an open transaction, every later write waits behind it. So it waits only briefly. Thread-safe.
+ */
+final class PostImageEnabler {
+    private static final Logger LOG = LoggerFactory.getLogger(PostImageEnabler.class);
+
+    /** MongoDB aborts a transaction that waits 5 ms for a lock (maxTransactionLockRequestTimeoutMillis). */
+    private static final int MAX_TIME_MILLIS = 3;
+
+    /** The collections whose command timed out within the last second. Streams repeat a failed poll much sooner. */
+    private final Cache<Catalog.Entry, Boolean> recentTimeouts =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
+
+    /**
+     * Enables post-images on each of {@code entries} that lacks them, and fails if the user may not.
+     *
+     * @return the error for a collection whose lock was not available, or null if all have post-images
+     */
+    @Nullable
+    SourceException enablePostImages(Catalog catalog, List<Catalog.Entry> entries) {
+        SourceException timeout = null;
+        for (Catalog.Entry entry : entries) {
+            if (catalog.lacksPostImages(entry) && !tryEnablePostImages(catalog, entry)) {
+                timeout = new SourceException(
+                        SourceError.POST_IMAGES_PENDING,
+                        ("The collection %s.%s stores no post-images, and collMod did not get its lock within"
+                                        + " maxTimeMS=%d. Snapshots wait, and the service retries every second.")
+                                .formatted(catalog.getDatabase(), entry.name(), MAX_TIME_MILLIS),
+                        "end the open transactions on the collection, or, at a time when its writes may wait, %s."
+                                .formatted(catalog.describeManualCommand(entry)));
+            }
+        }
+        return timeout;
+    }
+
+    private boolean tryEnablePostImages(Catalog catalog, Catalog.Entry entry) {
+        if (recentTimeouts.getIfPresent(entry) != null) {
+            return false;
+        }
+        try {
+            catalog.enablePostImages(entry, MAX_TIME_MILLIS);
+            LOG.info("Enabled post-images on collection={}.", entry.name());
+            return true;
+        } catch (SourceException e) {
+            if (e.getCause() instanceof MongoExecutionTimeoutException) {
+                recentTimeouts.put(entry, true);
+            } else if (DriverErrors.isRefusal(e)) {
+                // Unless the application has just dropped the collection, the user lacks the action collMod.
+                catalog.findEntry(entry.name()).ifPresent(catalog::checkEntry);
+            } else {
+                throw e;
+            }
+            return false;
+        }
+    }
+}
