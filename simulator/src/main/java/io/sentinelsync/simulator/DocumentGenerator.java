@@ -45,7 +45,7 @@ public final class DocumentGenerator {
         Field(String name, FieldType type) {
             this.type = type;
             BsonType bsonType = switch (type) {
-                case STRING, TEXT -> BsonType.STRING;
+                case STRING, TEXT, JSON -> BsonType.STRING;
                 case INT -> BsonType.INT32;
                 case BOOL -> BsonType.BOOLEAN;
                 case TIMESTAMP -> BsonType.DATE_TIME;
@@ -64,6 +64,7 @@ public final class DocumentGenerator {
     private final int paddedFieldCount;
     private final int unpaddedBytes;
     private final Supplier<Padding> textPadding;
+    private final Supplier<Padding> jsonPadding;
     private final Supplier<Padding> binaryPadding;
 
     DocumentGenerator(long rootSeed, SeededCollection collection) {
@@ -78,9 +79,11 @@ public final class DocumentGenerator {
                 .map(field -> new Field(field.getKey(), field.getValue()))
                 .toList();
         paddedFieldCount = (int) fields.stream()
-                .filter(field -> field.type == FieldType.TEXT || field.type == FieldType.BINARY)
+                .filter(field ->
+                        field.type == FieldType.TEXT || field.type == FieldType.JSON || field.type == FieldType.BINARY)
                 .count();
         textPadding = Suppliers.memoize(() -> new Padding(seed, collection.compressionRatio(), true));
+        jsonPadding = Suppliers.memoize(() -> Padding.createJson(seed));
         binaryPadding = Suppliers.memoize(() -> new Padding(seed, collection.compressionRatio(), false));
         int capacity = MAX_UNPADDED_VALUE_BYTES
                 + fields.stream()
@@ -170,7 +173,7 @@ public final class DocumentGenerator {
                 case TIMESTAMP -> output.putLong(FIRST_TIMESTAMP_MILLIS + random.nextLong(1L << 35));
                 case OBJECT -> writeIntegers(output, 'a', 4, random);
                 case ARRAY -> writeIntegers(output, '0', 8, random);
-                case TEXT, BINARY -> {
+                case TEXT, JSON, BINARY -> {
                     int length = (paddingBytes + paddedFieldIndex++) / paddedFieldCount;
                     writePadding(output, field.type, length, random);
                 }
@@ -180,8 +183,10 @@ public final class DocumentGenerator {
     }
 
     private void writePadding(ByteBuffer output, FieldType type, int length, SplittableRandom random) {
-        if (type == FieldType.TEXT) {
-            textPadding.get().writeBytes(output.putInt(length + 1), length, random);
+        if (type != FieldType.BINARY) {
+            (type == FieldType.JSON ? jsonPadding : textPadding)
+                    .get()
+                    .writeBytes(output.putInt(length + 1), length, random);
             output.put((byte) 0);
         } else {
             binaryPadding.get().writeBytes(output.putInt(length).put((byte) 0), length, random);

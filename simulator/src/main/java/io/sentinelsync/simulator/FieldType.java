@@ -23,6 +23,9 @@ public enum FieldType {
     /** A string that pads the document to its size. */
     @JsonProperty("text")
     TEXT,
+    /** A string of JSON records that pads the document to its size, and compresses as real documents do. */
+    @JsonProperty("json")
+    JSON,
     /** Binary data that pads the document to its size. */
     @JsonProperty("binary")
     BINARY

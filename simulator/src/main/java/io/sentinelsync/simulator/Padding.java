@@ -30,6 +30,15 @@ final class Padding {
         pool = generateBytes(seed, POOL_BYTES, lowExponent, isText);
     }
 
+    private Padding(byte[] pool) {
+        this.pool = pool;
+    }
+
+    /** Returns a pool of {@link JsonRecords}, whose ratio follows from their content. */
+    static Padding createJson(long seed) {
+        return new Padding(JsonRecords.generateBytes(seed, POOL_BYTES));
+    }
+
     void writeBytes(ByteBuffer output, int length, SplittableRandom random) {
         for (int remaining = length; remaining > 0; ) {
             int offset = random.nextInt(POOL_BYTES);

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,9 +140,23 @@ public final class ClusterFiles {
         String dataDirectory = process.getDataDirectory().toString();
         ObjectNode config =
                 createNodeConfig(cluster, nodeId, dataDirectory, addresses, founders, settings.sourceBehavior);
+        if (settings.usesClusterTls) {
+            addClusterTls(config, settings.directory.resolve("certificates"), nodeId);
+        }
         settings.configEditors.forEach(editor -> editor.accept(index, config));
         process.writeFiles("node", config, settings.nodeOptions.apply(index));
         return addToDescriptor(cluster, config);
+    }
+
+    private static void addClusterTls(ObjectNode config, Path authorityDirectory, NodeId nodeId) {
+        ObjectNode tls = config.withObjectProperty("cluster").putObject("tls");
+        try {
+            new CertificateAuthority(authorityDirectory)
+                    .issueCertificate(nodeId.value(), List.of(HOST), Duration.ofDays(825))
+                    .forEach((key, file) -> tls.put(key, file.toString()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns the configuration of a service node with all roles and without TLS. */

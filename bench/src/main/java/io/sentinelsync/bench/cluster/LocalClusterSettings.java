@@ -36,6 +36,7 @@ public final class LocalClusterSettings {
     final List<BiConsumer<Integer, ObjectNode>> configEditors = new ArrayList<>();
     int nodeCount = 3;
     int basePort;
+    boolean usesClusterTls;
 
     @Nullable
     String sourceUri;
@@ -61,6 +62,12 @@ public final class LocalClusterSettings {
     /** Assigns three consecutive ports to each node from {@code port}, service nodes first. By default, ports are random. */
     public LocalClusterSettings setBasePort(int port) {
         basePort = port;
+        return this;
+    }
+
+    /** Sets whether the service nodes use mutual TLS between each other. */
+    public LocalClusterSettings setUsesClusterTls(boolean usesTls) {
+        usesClusterTls = usesTls;
         return this;
     }
 

@@ -80,6 +80,11 @@ public final class BenchCommand implements Callable<Integer>, BenchListener {
     private boolean noPinning;
 
     @Option(
+            names = "--tls",
+            description = "The local service nodes use TLS, and so compression, as they do on separate machines.")
+    private boolean usesTls;
+
+    @Option(
             names = "--node-jvm-option",
             paramLabel = "OPTION",
             description = "A JVM option for the local service nodes. Repeatable.")
@@ -179,8 +184,9 @@ public final class BenchCommand implements Callable<Integer>, BenchListener {
                 .setListener(this)
                 .setPinsCores(!noPinning)
                 .setNodeJvmOptions(nodeJvmOptions)
-                .setClusterEditor(cluster ->
-                        cluster.setBasePort(basePort).addConfigEditor((index, config) -> nodeSettings.applyTo(config)))
+                .setClusterEditor(cluster -> cluster.setBasePort(basePort)
+                        .setUsesClusterTls(usesTls)
+                        .addConfigEditor((index, config) -> nodeSettings.applyTo(config)))
                 .setOtherServer(syncUrls, signingKey)
                 .setServicePids(pids)
                 .setRunName(runName)

@@ -84,7 +84,7 @@ public final class Backend {
                 case INT -> fields.put(name, new BsonInt32(random.nextInt(1 << 16)));
                 case BOOL -> fields.put(name, BsonBoolean.valueOf(random.nextBoolean()));
                 case TIMESTAMP -> fields.put(name, new BsonDateTime(EpochClock.getMicros() / 1000));
-                case STRING, OBJECT, ARRAY, TEXT, BINARY -> {}
+                case STRING, OBJECT, ARRAY, TEXT, JSON, BINARY -> {}
             }
         });
         return Write.createUpdate(spec.name(), id, fields);

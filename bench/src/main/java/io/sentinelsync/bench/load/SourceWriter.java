@@ -21,6 +21,7 @@ import io.sentinelsync.bench.measure.Series;
 import io.sentinelsync.bench.measure.SeriesNames;
 import io.sentinelsync.bench.workload.WriteOperation;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.simulator.DocumentGenerator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -188,6 +189,11 @@ public final class SourceWriter implements AutoCloseable {
         if (key.command() == WriteOperation.DELETE) {
             batch.forEach(queued -> deletedKeys.add(
                     Keys.createDocumentKey(collection, queued.write().id())));
+        } else if (collection >= 0 && measurements.isInMeasuredPeriod(nowMicros)) {
+            DocumentGenerator generator = fleet.getDocuments().getGenerator(collection);
+            batch.forEach(queued -> measurements.addCount(
+                    Counter.SOURCE_DOCUMENT_BYTES,
+                    generator.getSizeBytes(queued.write().id())));
         }
         var acknowledgement = new BatchAcknowledged(tag, collection, deletedKeys, nowMicros);
         observations.accept(acknowledgement);

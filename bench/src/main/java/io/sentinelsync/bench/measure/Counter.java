@@ -17,5 +17,11 @@ public enum Counter implements FormatName {
     WRITES_OFFERED,
     /** Writes that the source had not acknowledged by the end of the drain. */
     WRITES_UNACKNOWLEDGED,
-    WRITE_RETRIES
+    WRITE_RETRIES,
+    /** The generated size of each document that was inserted or updated. It and the next three cover only the measured period. */
+    SOURCE_DOCUMENT_BYTES,
+    /** Bytes that service nodes sent to each other, after compression. */
+    SERVICE_TRANSFERRED_BYTES,
+    SERVICE_WRITTEN_BYTES,
+    SERVICE_ALLOCATED_BYTES
 }

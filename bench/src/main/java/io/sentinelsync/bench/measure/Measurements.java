@@ -55,6 +55,10 @@ public final class Measurements {
                 Math.max(Integer.MIN_VALUE, Math.floorDiv(timeMicros - originMicros, EpochClock.MICROS_PER_SECOND));
     }
 
+    public boolean isInMeasuredPeriod(long timeMicros) {
+        return timeMicros >= originMicros && timeMicros < endMicros;
+    }
+
     public Series getSeries(String name) {
         return series.computeIfAbsent(name, key -> new Series());
     }

@@ -79,7 +79,7 @@ public final class ResourceMonitor {
         return usages.values().stream().mapToDouble(ProcessUsage::getCores).sum();
     }
 
-    /** Scrapes a node's stage histograms and, if {@code isRemote}, its CPU time, memory and restarts. */
+    /** Scrapes a node's stage histograms, its byte counters and, if {@code isRemote}, its CPU time, memory and restarts. */
     public void scrapeNode(ClusterDescriptor.ServiceNode node, String adminToken, boolean isRemote) {
         Map<String, Double> values = fetchMetrics(node, adminToken);
         double cpuSeconds = findValue(values, CPU_METRIC) / 1e9;
@@ -94,6 +94,7 @@ public final class ResourceMonitor {
         int second = recorder.measurements().getSecond(EpochClock.getMicros());
         if (second > 0 && second <= recorder.fleet().getWorkload().durationSeconds()) {
             stages.addGrowth(isRestarted ? Map.of() : previous, values);
+            ByteCounters.addGrowth(isRestarted ? Map.of() : previous, values, recorder.measurements());
         }
         if (isRemote && cpuSeconds > 0) {
             serviceUsages
@@ -135,6 +136,7 @@ public final class ResourceMonitor {
                 .join();
         return body.lines()
                 .filter(line -> line.startsWith(StageHistograms.METRIC)
+                        || ByteCounters.isCounted(line)
                         || line.startsWith(CPU_METRIC)
                         || line.startsWith(MEMORY_METRIC))
                 .collect(Collectors.toMap(

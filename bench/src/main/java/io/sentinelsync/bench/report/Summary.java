@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
 import io.sentinelsync.bench.fault.ActionOutcome;
+import io.sentinelsync.bench.measure.Counter;
 import io.sentinelsync.bench.measure.Violation;
 import io.sentinelsync.bench.report.Report.Statistics;
 import io.sentinelsync.bench.workload.Metric;
@@ -48,6 +49,7 @@ final class Summary {
         lines.addAll(report.tail().formatLines());
         lines.add("setup (s): " + formatMap(report.setupSeconds(), Summary::formatNumber));
         lines.add("counters: " + formatMap(report.counters(), String::valueOf).toLowerCase(Locale.ROOT));
+        lines.add("bytes per source byte: " + formatByteRatios(report.counters()));
         lines.add("client failures: " + formatMap(report.clientFailures(), String::valueOf));
         lines.add("actions run: %d of %d; re-snapshots: %d"
                 .formatted(
@@ -78,6 +80,18 @@ final class Summary {
                         report.labels().isEmpty() ? "" : " " + report.labels()));
         Iterables.limit(report.problems(), MAX_LIST_LENGTH).forEach(problem -> lines.add("  " + problem));
         return String.join("\n", lines);
+    }
+
+    private static String formatByteRatios(Map<Counter, Long> counters) {
+        double sourceBytes = counters.getOrDefault(Counter.SOURCE_DOCUMENT_BYTES, 0L);
+        Function<Counter, String> formatRatio = counter -> counters.containsKey(counter) && sourceBytes > 0
+                ? formatNumber(counters.get(counter) / sourceBytes)
+                : "unknown";
+        return "between nodes %s, written %s, allocated %s"
+                .formatted(
+                        formatRatio.apply(Counter.SERVICE_TRANSFERRED_BYTES),
+                        formatRatio.apply(Counter.SERVICE_WRITTEN_BYTES),
+                        formatRatio.apply(Counter.SERVICE_ALLOCATED_BYTES));
     }
 
     private static boolean isConfirmation(String seriesName) {

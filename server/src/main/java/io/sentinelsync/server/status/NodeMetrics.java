@@ -1,13 +1,15 @@
 package io.sentinelsync.server.status;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.Resources;
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
-import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
@@ -16,8 +18,10 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.DoubleStream;
@@ -67,12 +71,26 @@ public final class NodeMetrics {
                         new JvmMemoryMetrics(),
                         new JvmGcMetrics(),
                         new ProcessorMetrics(),
-                        new FileDescriptorMetrics(),
                         new DiskSpaceMetrics(dataDirectory.toFile()))
                 .forEach(binder -> binder.bindTo(registry));
-        Gauge.builder("process.resident.memory", NodeMetrics::readResidentBytes)
+        Gauge.builder("process.resident.memory", () -> 1024 * readProcessField("status", "VmRSS:"))
                 .baseUnit("bytes")
                 .register(registry);
+        FunctionCounter.builder("process.disk.written", registry, unused -> readProcessField("io", "write_bytes:"))
+                .baseUnit("bytes")
+                .register(registry);
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+            // Counting lists one descriptor for each client, which is too costly to repeat for every scrape.
+            Gauge.builder(
+                            "process.files.open",
+                            Suppliers.<Number>memoizeWithExpiration(
+                                    system::getOpenFileDescriptorCount, Duration.ofSeconds(30)))
+                    .baseUnit("files")
+                    .register(registry);
+            Gauge.builder("process.files.max", system::getMaxFileDescriptorCount)
+                    .baseUnit("files")
+                    .register(registry);
+        }
         return registry;
     }
 
@@ -87,13 +105,12 @@ public final class NodeMetrics {
         }
     }
 
-    /** Returns NaN on a system without Linux's proc file system. */
-    private static double readResidentBytes() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-            return 1024
-                    * lines.filter(line -> line.startsWith("VmRSS:"))
-                            .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")))
-                            .sum();
+    /** Returns the number after {@code label} in a file of /proc/self, or NaN on a system without that file. */
+    private static double readProcessField(String fileName, String label) {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/self", fileName))) {
+            return lines.filter(line -> line.startsWith(label))
+                    .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")))
+                    .sum();
         } catch (IOException e) {
             return Double.NaN;
         }

@@ -25,13 +25,13 @@ import java.util.stream.Stream;
 
 /**
  * Adds to the trace the intervals in which this process or its machine was stalled, with their cause. Its thread wakes
- * 500 times a second, so it runs only while somebody reads the trace. Without Linux's proc file system, every stall
+ * 200 times a second, so it runs only while somebody reads the trace. Without Linux's proc file system, every stall
  * except the collector's counts as the host's. Thread-safe.
  */
 public final class StallSampler {
-    private static final long SLEEP_NANOS = MILLISECONDS.toNanos(2);
+    private static final long SLEEP_NANOS = MILLISECONDS.toNanos(5);
     private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(3);
-    private static final long COUNTER_PERIOD_NANOS = MILLISECONDS.toNanos(20);
+    private static final long COUNTER_PERIOD_NANOS = MILLISECONDS.toNanos(50);
     private static final long THREAD_LISTING_PERIOD_NANOS = SECONDS.toNanos(30);
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final Pattern PRESSURE_TOTAL = Pattern.compile("total=(\\d+)");
