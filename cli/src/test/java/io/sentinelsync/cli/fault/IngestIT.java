@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
 import io.sentinelsync.bench.cluster.AdminClient;
 import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
 import io.sentinelsync.core.NodeId;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +112,28 @@ class IngestIT extends FaultClusterFixture {
         requestNodeIndexes = List.of(0, 1, 2);
 
         assertThat(countResnapshots()).isZero();
+    }
+
+    @Test
+    void resnapshotsToRightDataAfterForeignWriteOfSentinel() {
+        MongoCollection<Document> sentinels = database.getCollection("_sentinel_sync");
+        listNodes().forEach(cluster::killNode);
+        IntStream.range(0, 20).forEach(index -> writeNote("foreign-" + index, "while stopped"));
+        sentinels.updateMany(Filters.empty(), Updates.set("schemaVersion", 2));
+        startNodes(listNodes());
+
+        confirmEdit();
+        assertThat(countResnapshots()).isEqualTo(1);
+
+        waitForSteadyState();
+        runStreamCommand("pause");
+        waitForStream(stream -> stream.path("reasonCode").asText().equals("STREAM_PAUSED"));
+        IntStream.range(0, 20).forEach(index -> writeNote("foreign-" + index, "while paused"));
+        sentinels.updateMany(Filters.empty(), Updates.set("schemaVersion", 3));
+        runStreamCommand("resume");
+
+        confirmEdit();
+        assertThat(countResnapshots()).isEqualTo(2);
     }
 
     private void runStreamCommand(String command) {

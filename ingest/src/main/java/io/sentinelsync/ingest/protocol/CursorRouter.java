@@ -97,10 +97,10 @@ public final class CursorRouter {
         }
         if (route == Route.SPOOLS_IF_READER_IS_LIVE && sentinel != null) {
             return isReaderExpected(sentinel)
-                    .thenCompose(
-                            isExpected -> isExpected ? openSpoolCursor(sentinel, openIndex) : openDirectCursor(start));
+                    .thenCompose(isExpected ->
+                            isExpected ? openSpoolCursor(sentinel, openIndex, true) : openDirectCursor(start));
         }
-        return route == Route.SPOOLS ? openSpoolCursor(sentinel, openIndex) : openDirectCursor(start);
+        return route == Route.SPOOLS ? openSpoolCursor(sentinel, openIndex, false) : openDirectCursor(start);
     }
 
     /**
@@ -135,12 +135,13 @@ public final class CursorRouter {
                         new DirectCursor(streamId, cursor, start == null ? null : start.sentinel(), environment));
     }
 
-    private CompletableFuture<AsyncCursor> openSpoolCursor(@Nullable SentinelId sentinel, long openIndex) {
+    private CompletableFuture<AsyncCursor> openSpoolCursor(
+            @Nullable SentinelId sentinel, long openIndex, boolean isSilent) {
         return source.prepareCollections()
                 .thenCompose(unused -> sentinel == null
                         ? HeadFinder.findHead(environment, new HeadRequest(streamId, 0, 0))
                         : completedFuture(Optional.of(sentinel)))
-                .thenApply(first -> createSpoolCursor(first.orElse(null), openIndex));
+                .thenApply(first -> createSpoolCursor(first.orElse(null), openIndex, isSilent));
     }
 
     /**
@@ -192,7 +193,7 @@ public final class CursorRouter {
         return route;
     }
 
-    private synchronized AsyncCursor createSpoolCursor(@Nullable SentinelId start, long openIndex) {
+    private synchronized AsyncCursor createSpoolCursor(@Nullable SentinelId start, long openIndex, boolean isSilent) {
         List<NodeId> spools = environment.listSpools();
         if (start == null || spools.isEmpty() || openIndex != openCount) {
             foundNoReader |= openIndex == openCount;
@@ -200,7 +201,13 @@ public final class CursorRouter {
         }
         // The streams divide themselves between the readers, and a rejection moves a stream to the next spool.
         int index = Math.floorMod(streamId.value(), SpoolNode.READER_COUNT) + spoolRejectionCount;
-        spoolCursor = new SpoolCursor(streamId, start, spools.get(index % spools.size()), environment);
-        return spoolCursor;
+        var cursor = new SpoolCursor(streamId, start, spools.get(index % spools.size()), environment);
+        if (isSilent) {
+            // The stream's own timeout doubles, which would leave it waiting long after the last reader has become
+            // stuck.
+            environment.scheduleTask(SILENCE_NANOS * 5 / 4, () -> cursor.failIfSilent(start, SILENCE_NANOS));
+        }
+        spoolCursor = cursor;
+        return cursor;
     }
 }

@@ -271,11 +271,11 @@ public final class SourceReader {
         supervisor.openIfDue(nowNanos);
     }
 
-    /** A resume point takes two sentinel events, so a reader that has none asks for the next one at once. */
+    /** A reader that needs further sentinel events to start a segment asks for the next one at once. */
     @GuardedBy("this")
     private void expectSentinel(long dueNanos) {
         long nowNanos = environment.getNanos();
-        sentinelDueNanos = resumePoint == null ? nowNanos : dueNanos;
+        sentinelDueNanos = recorder != null && recorder.isRecording() ? dueNanos : nowNanos;
         nextBarrierNanos = sentinelDueNanos;
         requestBarrierIfDue(nowNanos);
     }

@@ -161,6 +161,13 @@ final class SpoolCursor implements AsyncCursor {
         return (pendingFetch == null ? waitedUntilNanos : environment.getNanos()) - activeAtNanos;
     }
 
+    /** Makes the cursor fail if it is still silent at {@code start}, so that the router asks about the readers again. */
+    synchronized void failIfSilent(SentinelId start, long timeoutNanos) {
+        if (position.sentinel().equals(start) && getSilenceNanos() >= timeoutNanos) {
+            close();
+        }
+    }
+
     /** Returns whether the cursor has failed because no spool could continue. */
     synchronized boolean isExhausted() {
         return isExhausted;

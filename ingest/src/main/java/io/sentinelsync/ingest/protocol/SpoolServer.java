@@ -181,7 +181,7 @@ final class SpoolServer {
         }
         for (Segment segment : listCandidates(counter, filter)) {
             long eventIndex = segment.findSentinel(counter);
-            if (eventIndex >= 0) {
+            if (eventIndex >= 0 && spool.canEnterAt(segment, counter)) {
                 ReadReply reply = scanSegment(segment, eventIndex, ReadOutcome.RESTARTED, request, filter);
                 // After a restore from backup, a segment of the other history can have the same counter.
                 if (Iterables.getFirst(reply.events(), null) instanceof SentinelChange first

@@ -13,8 +13,11 @@ import io.sentinelsync.source.CollectionFilter;
  * @param id random, so that it is unique in the cluster
  * @param cursorId random; the segments of one cursor share it
  * @param coverage the collections that the cursor selected
+ * @param isStartVerified whether the first sentinel event is known to be the first with its identity. Release 0.2.0 also
+ *     started a segment at a repeated identity. It does not write this last field, and ignores it when it reads a file
  */
-public record SegmentHeader(long id, long cursorId, CollectionFilter coverage, SentinelId firstSentinel) {
+public record SegmentHeader(
+        long id, long cursorId, CollectionFilter coverage, SentinelId firstSentinel, boolean isStartVerified) {
     private static final int FORMAT_VERSION = 1;
 
     Bytes encode() {
@@ -25,7 +28,7 @@ public record SegmentHeader(long id, long cursorId, CollectionFilter coverage, S
                 .writeStrings(coverage.names())
                 .writeStrings(coverage.prefixes());
         firstSentinel.writeTo(writer);
-        return writer.toBytes();
+        return writer.writeBoolean(isStartVerified).toBytes();
     }
 
     static SegmentHeader decode(Bytes encoded) {
@@ -34,6 +37,7 @@ public record SegmentHeader(long id, long cursorId, CollectionFilter coverage, S
                 reader.readLong(),
                 reader.readLong(),
                 CollectionFilter.of(reader.readStrings(), reader.readStrings()),
-                SentinelId.readFrom(reader));
+                SentinelId.readFrom(reader),
+                reader.hasRemaining() && reader.readBoolean());
     }
 }

@@ -16,12 +16,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records the events of one cursor of the source in segments. Not thread-safe.
  *
- * <p>The recorder does not compare a cursor with its predecessor. A segment starts at whichever sentinel event comes
- * first and ends where the next one is not its direct successor, so a redelivery gives overlapping segments, and skipped
- * events or a damaged sentinel give a gap. A stream verifies each step from one segment to another, and learns the cause
- * of a gap from a cursor of its own.
+ * <p>A sentinel's identity is an address only if no earlier event had it, but another program can write the same
+ * document again. So a segment ends at any sentinel event that is not the successor of the previous one, and a cursor's
+ * events are recorded only from the event of its resume point, or after a run of successors. The events in between are a
+ * gap, whose cause a stream learns from a cursor of its own.
  */
 public final class SegmentRecorder {
+    /**
+     * One successor would exclude a repeated identity. But on a source that violates A2, several events in a row can each
+     * carry the next bump's counter, and a stream that changed over to them would answer early (journal/ingest-evidence.md).
+     */
+    private static final int MIN_SUCCESSOR_COUNT = 8;
+
     private static final long MAX_SEGMENT_NANOS = SECONDS.toNanos(60);
 
     private final Spool spool;
@@ -34,6 +40,10 @@ public final class SegmentRecorder {
     private @Nullable SentinelId lastSentinel;
     private @Nullable ResumeToken lastToken;
     private @Nullable ResumePoint resumePoint;
+    private int successorCount;
+
+    /** The sentinel event of the cursor's resume point, until the cursor has delivered or passed it. */
+    private @Nullable SentinelId expectedSentinel;
 
     /**
      * Starts before the cursor opens.
@@ -53,6 +63,7 @@ public final class SegmentRecorder {
         this.random = random;
         cursorId = random.nextLong();
         resumePoint = start;
+        expectedSentinel = start == null ? null : start.sentinel();
         spool.setHead(start == null ? null : new Spool.Head(start.sentinel(), coverage, null));
     }
 
@@ -68,6 +79,11 @@ public final class SegmentRecorder {
         }
         appendEvents(events.subList(start, events.size()));
         return start > 0;
+    }
+
+    /** Returns false while the recorder needs further sentinel events before it can start a segment. */
+    public boolean isRecording() {
+        return segment != null;
     }
 
     /** Returns where the next cursor continues without a gap, or null if it must start at the present. */
@@ -87,27 +103,33 @@ public final class SegmentRecorder {
     }
 
     private void recordSentinel(SentinelChange event, long nowNanos) {
-        SentinelId previous = lastSentinel;
+        SentinelId current =
+                SentinelDocument.parse(event.document()) instanceof SentinelDocument document ? document.getId() : null;
+        boolean isSuccessor = current != null && lastSentinel != null && current.isSuccessorOf(lastSentinel);
         ResumeToken previousToken = lastToken;
+        lastSentinel = current;
         lastToken = event.token();
-        if (!(SentinelDocument.parse(event.document()) instanceof SentinelDocument document)) {
-            lastSentinel = null;
+        successorCount = isSuccessor ? successorCount + 1 : 0;
+        SentinelId expected = expectedSentinel;
+        boolean isRedelivered = expected != null && current != null && current.counter() < expected.counter();
+        if (isRedelivered && successorCount < MIN_SUCCESSOR_COUNT) {
+            return;
+        }
+        expectedSentinel = null;
+        Segment previousSegment = segment;
+        boolean isContinued = isSuccessor && (previousSegment != null || successorCount >= MIN_SUCCESSOR_COUNT);
+        if (current == null || !(isContinued || current.equals(expected))) {
             endSegment();
             spool.setHead(null);
             return;
         }
-        SentinelId current = document.getId();
-        lastSentinel = current;
-        if (previousToken != null) {
-            resumePoint = new ResumePoint(previousToken, current);
-        }
-        Segment previousSegment = segment;
-        boolean isSuccessor = previous != null && current.isSuccessorOf(previous);
         if (isSuccessor) {
-            appendEvents(List.of(event));
+            resumePoint = new ResumePoint(requireNonNull(previousToken), current);
         }
-        if (!isSuccessor || previousSegment == null || isComplete(previousSegment, nowNanos)) {
-            segment = spool.createSegment(new SegmentHeader(random.nextLong(), cursorId, coverage, current), nowNanos);
+        appendEvents(List.of(event));
+        if (previousSegment == null || isComplete(previousSegment, nowNanos)) {
+            var header = new SegmentHeader(random.nextLong(), cursorId, coverage, current, true);
+            segment = spool.createSegment(header, nowNanos);
             segmentStartNanos = nowNanos;
             appendEvents(List.of(event));
             if (previousSegment != null) {

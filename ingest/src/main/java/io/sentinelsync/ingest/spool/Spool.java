@@ -127,6 +127,21 @@ public final class Spool {
         return null;
     }
 
+    /**
+     * Returns whether a stream may enter {@code segment} at {@code counter}. If the start of a segment is not verified,
+     * another segment must hold the same record, token included, after its predecessor.
+     */
+    public boolean canEnterAt(Segment segment, long counter) {
+        if (segment.getHeader().isStartVerified() || counter > segment.getFirstCounter()) {
+            return true;
+        }
+        SentinelChange first = segment.readSentinel(counter);
+        return first != null
+                && listSegments(other -> other.getFirstCounter() < counter && counter <= other.getLastCounter())
+                        .stream()
+                        .anyMatch(other -> first.equals(other.readSentinel(counter)));
+    }
+
     /** Verifies and stores blocks that a peer's segment has at {@code offset}. Returns false if they do not fit. */
     public boolean appendCopy(long segmentId, long offset, Bytes blocks, long nowNanos) {
         Segment segment = segments.get(segmentId);
@@ -185,7 +200,7 @@ public final class Spool {
         int keptCount = 0;
         for (Segment segment : listSegments(unused -> true)) {
             long lastCounter = segment.getLastCounter();
-            boolean isNeeded = lastCounter > Math.max(neededCounter, segment.getFirstCounter());
+            boolean isNeeded = lastCounter >= neededCounter && lastCounter > segment.getFirstCounter();
             boolean isRecent = nowNanos - segment.getChangedAtNanos() < MIN_RETENTION_NANOS;
             if (!isNeeded && !isRecent && !segmentsInMemory.contains(segment)) {
                 deleteSegment(segment);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
@@ -28,6 +29,8 @@ import org.bson.BsonInt32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A spool in real files. Whatever happens to a file, the spool returns a prefix of the recorded events. */
 class SpoolFilesTest {
@@ -45,13 +48,15 @@ class SpoolFilesTest {
     void recordSegment() throws IOException {
         Spool spool = loadSpool(directory.resolve("original"));
         var recorder = new SegmentRecorder(
-                spool, CollectionFilter.of(List.of("orders"), List.of("log_")), null, 1 << 20, new SplittableRandom(1));
+                spool,
+                CollectionFilter.of(List.of("orders"), List.of("log_")),
+                new ResumePoint(new ResumeToken(Bytes.fromUtf8("token0")), new SentinelId(1, 1, -1)),
+                1 << 20,
+                new SplittableRandom(1));
         for (int counter = 1; counter <= BLOCK_COUNT; counter++) {
             DocumentKey key = DocumentKey.fromBsonValue(new BsonInt32(counter));
             List<ChangeEvent> events = List.of(
-                    new SentinelChange(
-                            new ResumeToken(Bytes.fromUtf8("token" + counter)),
-                            new SentinelDocument(1, counter, -counter, List.of(), List.of()).toBytes()),
+                    createSentinel("token" + counter, counter),
                     new DocumentChange("orders", key, Bytes.fromUtf8("document" + counter)),
                     new DocumentChange("log_1", key, null),
                     new ChangeEvent.Discontinuity("renamed", List.of("log_1", "log_2")));
@@ -120,6 +125,47 @@ class SpoolFilesTest {
         assertThatThrownBy(() -> loadSpool(file.getParent()))
                 .hasMessageContaining("spool segment")
                 .hasMessageContaining("version 9");
+    }
+
+    /** The second file is a rollover if it starts with the same record, and otherwise may start at a foreign write. */
+    @ParameterizedTest
+    @CsvSource({"token2, true", "tokenOfForeignWrite, false"})
+    void entersFileOfEarlierReleaseOnlyAtRecordThatAnotherFileContinues(String token, boolean expected) {
+        var disk = new SpoolDirectory(directory.resolve("earlier"));
+        writeFileOfEarlierRelease(disk, 1, createSentinel("token1", 1), createSentinel("token2", 2), recorded.get(1));
+        writeFileOfEarlierRelease(
+                disk, 2, createSentinel(token, 2), createSentinel("token3", 3), createSentinel("token4", 4));
+        var spool = new Spool(disk, 0);
+
+        assertThat(spool.canEnterAt(spool.getSegment(2), 2)).isEqualTo(expected);
+        assertThat(spool.canEnterAt(spool.getSegment(2), 3)).isTrue();
+    }
+
+    /** Writes the layout of commit 36bac1b, whose header ends after the first sentinel's identity. */
+    private static void writeFileOfEarlierRelease(SpoolDisk disk, long firstCounter, ChangeEvent... events) {
+        var header = new BinaryWriter()
+                .writeByte(1)
+                .writeLong(firstCounter)
+                .writeLong(7)
+                .writeStrings(List.of("orders"))
+                .writeStrings(List.of());
+        new SentinelId(1, firstCounter, -firstCounter).writeTo(header);
+        long lastCounter = firstCounter
+                - 1
+                + Arrays.stream(events).filter(SentinelChange.class::isInstance).count();
+        disk.writeEnd(
+                firstCounter,
+                0,
+                new BinaryWriter()
+                        .writeRaw(Block.encodeBlock(header.toBytes(), 0, 0))
+                        .writeRaw(Block.encodeBlock(Block.compressEvents(List.of(events)), events.length, lastCounter))
+                        .toBytes());
+    }
+
+    private static SentinelChange createSentinel(String token, long counter) {
+        return new SentinelChange(
+                new ResumeToken(Bytes.fromUtf8(token)),
+                new SentinelDocument(1, counter, -counter, List.of(), List.of()).toBytes());
     }
 
     private int assertReturnsPrefix() {

@@ -14,15 +14,20 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Streams that read from spools. The checker verifies every entry while the scenarios run. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("listSeeds")
 class IngestScenarioTest extends ScenarioTestBase {
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(200);
 
     private final List<ModelSpool> spools = simulation.spools;
     private int writeCount;
 
-    IngestScenarioTest() {
+    IngestScenarioTest(long seed) {
+        super(seed);
         simulation.startSpools();
     }
 
@@ -140,9 +145,6 @@ class IngestScenarioTest extends ScenarioTestBase {
         ModelSpool firstChoice = spools.get(Math.floorMod(stream.id.value(), 2));
         spools.get(2).crashSpool();
         firstChoice.refusesReads = true;
-        // A read that is already waiting there would return the repeated event, which no stream can detect in one
-        // cursor.
-        loop.runFor(Duration.ofMillis(500));
         firstChoice.getCursor().eventsUntilRedelivery = 10;
         while (writeCount < 2000) {
             writeDocument();

@@ -98,7 +98,8 @@ final class ModelSource {
             while (nextIndex < log.size() && events.size() < maxCount && !holdsCursors) {
                 Commit commit = checkRetained(log.get(nextIndex++));
                 if (commit.isSentinelWrite) {
-                    events.add(new ChangeEvent.SentinelChange(issueToken(commit), commit.sentinel));
+                    Commit image = hasReadTimeImages ? getLastCommit() : commit;
+                    events.add(new ChangeEvent.SentinelChange(issueToken(commit), image.sentinel));
                 } else if (commit.dataEvent instanceof ChangeEvent.DocumentChange change
                         && filter.matchesCollection(change.collection())) {
                     events.addAll(Collections.nCopies(eventsUntilRedelivery-- == 0 ? 2 : 1, change));
@@ -140,6 +141,9 @@ final class ModelSource {
     int maxRedeliveredEvents;
     boolean skipsOnResume;
     boolean holdsCursors;
+
+    /** Whether a sentinel event carries the document as of its delivery, which violates A2. */
+    boolean hasReadTimeImages;
 
     /** Whether a held cursor reports progress, as one does that skips writes to other databases. */
     boolean advancesHeldCursors;
@@ -254,6 +258,13 @@ final class ModelSource {
             writeSentinel(RawBson.encodeDocument(current.toBsonDocument()
                     .append("counter", new BsonInt64(counter))
                     .append("complement", new BsonInt64(updatesComplement ? -counter : -current.counter()))));
+        }
+    }
+
+    /** Writes the sentinel of {@code earlier} again, as an update of an unrelated field or an import of a dump does. */
+    void rewriteSentinel(Commit earlier) {
+        if (SentinelDocument.parse(earlier.sentinel) instanceof SentinelDocument document) {
+            writeSentinel(document);
         }
     }
 

@@ -117,8 +117,14 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
         var arrival = new CompletableFuture<Q>();
         process.runTask(() -> arrival.complete(request));
         return arrival.thenCompose((Function<Q, CompletableFuture<R>>) handlers.get(method))
-                .thenApply(reply ->
-                        reply instanceof ReadReply events ? (R) introduceDefect((ReadRequest) request, events) : reply);
+                .thenApply(reply -> {
+                    if (refusesReads && reply instanceof ReadReply) {
+                        throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was closed.");
+                    }
+                    return reply instanceof ReadReply events
+                            ? (R) introduceDefect((ReadRequest) request, events)
+                            : reply;
+                });
     }
 
     @Override

@@ -201,6 +201,9 @@ final class RandomScenario {
                 () -> skipInOpenCursor(leader),
                 this::skipInReaderCursor,
                 source::deleteSentinel,
+                () -> source.rewriteSentinel(source.getLastCommit()),
+                () -> source.rewriteSentinel(source.drawRecentCommit(30)),
+                this::reinsertSentinel,
                 () -> source.writeSentinel(RawBson.encodeDocument(new BsonDocument("counter", new BsonString("text")))),
                 () -> source.overwriteCounter(counter -> counter / 2, true),
                 () -> source.overwriteCounter(counter -> counter - 2, false),
@@ -215,6 +218,13 @@ final class RandomScenario {
                 () -> simulation.moveCollectionSilently(collection, loop.drawElement(List.of("parts", "renamed"))),
                 () -> leader.runOnLeader(nowNanos -> leader.protocol.requestResnapshot(() -> {}, nowNanos)));
         loop.drawElement(faults).run();
+    }
+
+    private void reinsertSentinel() {
+        ModelSource.Commit original = source.getLastCommit();
+        source.deleteSentinel();
+        writeRandomDocument(COLLECTIONS);
+        source.rewriteSentinel(original);
     }
 
     private void crashLeader(ModelStream stream) {

@@ -9,6 +9,7 @@ import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -19,12 +20,28 @@ abstract class ScenarioTestBase {
     static final int FIRST_OWNER = 1;
     static final int SECOND_OWNER = 2;
 
-    final Simulation simulation = new Simulation(1, Defect.NONE);
-    final EventLoop loop = simulation.loop;
-    final ModelSource source = simulation.source;
+    final Simulation simulation;
+    final EventLoop loop;
+    final ModelSource source;
     ModelStream stream;
 
     private int firstSnapshotEntryCount;
+
+    ScenarioTestBase() {
+        this(1);
+    }
+
+    ScenarioTestBase(long seed) {
+        simulation = new Simulation(seed, Defect.NONE);
+        loop = simulation.loop;
+        source = simulation.source;
+    }
+
+    /** The arguments of a class that runs each scenario with many seeds. */
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("simulation.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.scenarioSeedCount", 10));
+    }
 
     @BeforeEach
     void completeFirstSnapshot() {

@@ -8,8 +8,12 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A slow source gets no further cursors, while readers that are stuck or cannot reach it are still replaced. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("listSeeds")
 class SlowSourceTest extends ScenarioTestBase {
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
 
@@ -17,7 +21,8 @@ class SlowSourceTest extends ScenarioTestBase {
     private final Set<ModelSpool> readers = new HashSet<>();
     private int writeCount;
 
-    SlowSourceTest() {
+    SlowSourceTest(long seed) {
+        super(seed);
         simulation.startSpools();
     }
 
@@ -73,6 +78,17 @@ class SlowSourceTest extends ScenarioTestBase {
 
         assertThat(simulation.streams).allMatch(other -> other.directCursorCount > 0);
         assertAppliedEveryWriteOnce();
+    }
+
+    @Test
+    void detectsRestoreAlthoughLiveReadersAreBehindStreams() {
+        ModelSource.Commit backup = source.getLastCommit();
+        writeFor(Duration.ofSeconds(50));
+        source.restoreBackup(backup);
+        writeFor(Duration.ofSeconds(6));
+
+        assertThat(simulation.streams).allMatch(other -> other.getProgress().resnapshotCount() == 1);
+        simulation.awaitConvergence();
     }
 
     /** The source delivers events in bursts, with pauses that are longer than a stream waits for its barrier. */
