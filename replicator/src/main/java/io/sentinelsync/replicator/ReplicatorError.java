@@ -15,8 +15,10 @@ public enum ReplicatorError implements ErrorCode {
     SENTINEL_EPOCH_CHANGED,
     /** The source reported a drop, a rename or an invalidation. */
     CHANGE_STREAM_INVALIDATED,
-    /** Polling found a drop or a rename that the source did not report. */
+    /** Polling found a drop, a rename or a truncation that the source did not report. */
     COLLECTION_REPLACED,
+    /** The search for truncated documents fails repeatedly in one collection. */
+    KEY_PROBE_FAILING,
     BARRIER_TIMEOUT,
     /** The servers that answer scans are behind the change stream. */
     SOURCE_READ_STALE,

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,30 @@ class DocumentDbEngineTest {
         }
 
         assertThat(collections).containsExactly("log_1", "audit_1", "items");
+    }
+
+    @Test
+    void findsKeysThatOutRemovedWithoutEventsOrNewIdentity() {
+        var filter = CollectionFilter.of(List.of("report"), List.of());
+        var report = simulator.getCollection("report");
+        List<BsonValue> ids = List.of(new BsonInt32(1), new BsonInt32(2), new BsonString("text"));
+        List<DocumentKey> keys = ids.stream().map(DocumentKey::fromBsonValue).toList();
+        ids.forEach(id -> report.insertOne(new BsonDocument("_id", id)));
+        var before = source.listCollections(filter).collections();
+        assertThat(source.findMissingKeys("report", keys)).isEmpty();
+
+        try (ChangeCursor cursor = source.openCursor(STREAM, filter, null)) {
+            report.aggregate(List.of(BsonDocument.parse("{$match: {_id: 2}}"), BsonDocument.parse("{$out: 'report'}")))
+                    .toCollection();
+
+            assertThat(await().atMost(TIMEOUT)
+                            .pollInSameThread()
+                            .until(cursor::fetchBatch, events -> !events.isEmpty()))
+                    .map(event -> ((DocumentChange) event).key())
+                    .containsExactly(keys.get(1));
+        }
+        assertThat(source.listCollections(filter).collections()).isEqualTo(before);
+        assertThat(source.findMissingKeys("report", keys)).containsExactly(keys.get(0), keys.get(2));
     }
 
     @Test

@@ -40,6 +40,9 @@ public interface Source extends SentinelStore, AutoCloseable {
     /** Returns the document count from the collection's statistics; 0 if it does not exist. */
     long estimateDocumentCount(String collection);
 
+    /** Returns those of {@code keys} that {@code collection} lacks, in their order. It transfers no document. */
+    List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys);
+
     /** Returns 1 to {@code maxRangeCount} ascending, adjacent ranges of similar size that cover every possible key. */
     List<KeyRange> splitKeyRanges(String collection, int maxRangeCount);
 

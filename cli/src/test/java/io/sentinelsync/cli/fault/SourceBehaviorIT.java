@@ -3,6 +3,7 @@ package io.sentinelsync.cli.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
 import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
 import io.sentinelsync.simulator.Fault;
@@ -104,6 +105,18 @@ class SourceBehaviorIT extends FaultClusterFixture {
         simulator.clearFaults();
 
         checkAnswer(answer.join());
+    }
+
+    @Test
+    void removesDocumentThatOutOmitted() {
+        writeNote("omitted", "content");
+        confirmEdit();
+
+        notes.aggregate(List.of(Aggregates.match(Filters.ne("_id", "omitted")), Aggregates.out("notes")))
+                .toCollection();
+
+        waitForStream(stream -> countResnapshots(stream) == 1);
+        assertThat(confirmEdit().rows()).doesNotContainKey("notes/omitted");
     }
 
     @AfterEach

@@ -19,6 +19,7 @@ public final class IndexKeys {
     public static final Bytes APPLIED_STATE = Bytes.wrap(new byte[] {STATE, 0});
     public static final Bytes SCAN_PLAN = Bytes.wrap(new byte[] {STATE, 1});
     public static final Bytes LOG_OFFSETS = Bytes.wrap(new byte[] {STATE, 2});
+    public static final Bytes PROBE_POSITIONS = Bytes.wrap(new byte[] {STATE, 8});
 
     private static final Bytes DOCUMENTS_START = Bytes.wrap(new byte[] {DOCUMENT});
     public static final Bytes REJECTIONS_START = Bytes.wrap(new byte[] {REJECTION});

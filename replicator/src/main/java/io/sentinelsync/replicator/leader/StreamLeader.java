@@ -27,6 +27,7 @@ import io.sentinelsync.replicator.log.StreamStateMachine;
 import io.sentinelsync.replicator.protocol.ChunkComparison;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.protocol.KeyProbe;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.replicator.protocol.StreamEffects;
 import io.sentinelsync.replicator.protocol.StreamEvent;
@@ -201,6 +202,16 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
                         context.resources().getBlockingPool()),
                 (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
                 (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
+    }
+
+    @Override
+    public void probeKeys(KeyProbe probe) {
+        reportOutcome(
+                CompletableFuture.supplyAsync(
+                        () -> probe.compareKeys(context.source()::findMissingKeys),
+                        context.resources().getBlockingPool()),
+                protocol::onProbeCompleted,
+                (failure, nowNanos) -> protocol.onProbeFailed(failure));
     }
 
     @Override

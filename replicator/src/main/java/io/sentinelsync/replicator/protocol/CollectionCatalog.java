@@ -79,7 +79,7 @@ final class CollectionCatalog {
         return ranges;
     }
 
-    Map<String, String> getIdentities() {
+    ImmutableSortedMap<String, String> getIdentities() {
         return ImmutableSortedMap.copyOf(identities);
     }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A collection that appears while the stream is STREAMING is scanned too. If inserts created it, the scan finds no
  * difference and tablets notice nothing. A difference means an unreported rename or drop, and causes a re-snapshot.
+ * The keys that {@link TruncationDetector} misses in the source are verified in the same way.
  */
 final class SnapshotScanner {
     /** A smaller re-snapshot would lose more by waiting for other streams than the source would gain. */
@@ -44,6 +45,7 @@ final class SnapshotScanner {
     private final FailureStreak readFailures;
     private final PendingRanges ranges = new PendingRanges();
     private final ChunkScheduler chunks;
+    private final TruncationDetector truncations;
     private Reason reason;
     private long estimatedDocumentCount;
     private long scannedDocumentCount;
@@ -73,6 +75,7 @@ final class SnapshotScanner {
         catalog = new CollectionCatalog(plan.identities(), IndexKeys.listCollections(appliedIndex));
         plan.ranges().forEach(ranges::addRange);
         chunks = new ChunkScheduler(ranges, index, barriers, effects, readFailures);
+        truncations = new TruncationDetector(appliedIndex, index, sequencer, effects);
         reason = plan.reason();
         estimatedDocumentCount = plan.estimatedDocumentCount();
         scannedDocumentCount = plan.scannedDocumentCount();
@@ -151,7 +154,7 @@ final class SnapshotScanner {
         }
     }
 
-    void completePoll(long pollId, CollectionPoll poll, long nowNanos) {
+    void completePoll(long pollId, CollectionPoll poll, ResourceLimits limits, long nowNanos) {
         PendingPoll request = takePoll(pollId);
         boolean isSnapshotting = sequencer.getState() != StreamState.STREAMING;
         if (request == null || !pollHealth.checkReply(poll, request.lowWatermark(), isSnapshotting, nowNanos)) {
@@ -168,6 +171,22 @@ final class SnapshotScanner {
         } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
             completionBarrierIndex = barriers.requestBarrier();
         }
+        if (poll.hasSilentChanges() && isIdle()) {
+            truncations.startProbe(catalog.getIdentities().keySet(), limits);
+        }
+    }
+
+    void completeProbe(KeyProbe.Result result) {
+        boolean isAccepted = isIdle() && catalog.getIdentities().containsKey(result.collection());
+        truncations.completeProbe(result, isAccepted);
+        if (isAccepted && result.missingRange() != null) {
+            int channel = Math.floorMod(result.collection().hashCode(), ScanPlan.CHANNEL_COUNT);
+            addRanges(List.of(new PendingRange(result.collection(), result.missingRange(), 0, channel)));
+        }
+    }
+
+    void failProbe(Throwable failure) {
+        truncations.failProbe(failure);
     }
 
     void failPoll(long pollId, Throwable failure, long nowNanos) {
@@ -286,6 +305,10 @@ final class SnapshotScanner {
     Reason findStall(long nowNanos) {
         Reason stall = pollHealth.findStall(nowNanos);
         return stall != null ? stall : readFailures.findStall(nowNanos);
+    }
+
+    private boolean isIdle() {
+        return sequencer.getState() == StreamState.STREAMING && ranges.getCount() == 0;
     }
 
     private List<PendingRange> removeRanges(Collection<String> collections) {

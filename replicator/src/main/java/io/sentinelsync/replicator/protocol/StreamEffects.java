@@ -26,6 +26,9 @@ public interface StreamEffects {
     /** Lists the stream's collections, and splits those that are not in {@code knownNames} into ranges. */
     void pollCollections(long pollId, Set<String> knownNames);
 
+    /** Runs {@code probe} on another thread. Only one is in progress at a time, so it has no ID. */
+    void probeKeys(KeyProbe probe);
+
     void readChunk(long scanId, ChunkRequest request);
 
     /** Runs {@code comparison} on another thread, and fetches the rows that it needs from the chunk's worker. */

@@ -172,7 +172,7 @@ public final class StreamProtocol {
     }
 
     public void onPollCompleted(long pollId, CollectionPoll poll, long nowNanos) {
-        scanner.completePoll(pollId, poll, nowNanos);
+        scanner.completePoll(pollId, poll, limits, nowNanos);
         advanceState(nowNanos);
     }
 
@@ -183,6 +183,15 @@ public final class StreamProtocol {
             // The open cursor no longer orders writes before the sentinel, so its checkpoints could be early.
             recordCursorFailure(failure, nowNanos);
         }
+    }
+
+    public void onProbeCompleted(KeyProbe.Result result, long nowNanos) {
+        scanner.completeProbe(result);
+        advanceState(nowNanos);
+    }
+
+    public void onProbeFailed(Throwable failure) {
+        scanner.failProbe(failure);
     }
 
     /** {@code digest} is null if the worker has read nothing for the request. */

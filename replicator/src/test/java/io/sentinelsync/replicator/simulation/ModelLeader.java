@@ -15,6 +15,7 @@ import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedDocument;
+import io.sentinelsync.replicator.protocol.KeyProbe;
 import io.sentinelsync.replicator.protocol.StreamEffects;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
@@ -163,6 +164,14 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
                 () -> simulation.source.pollCollections(stream.collections, knownNames),
                 (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
                 (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
+    }
+
+    @Override
+    public void probeKeys(KeyProbe probe) {
+        callSource(
+                () -> probe.compareKeys(simulation.source::findMissingKeys),
+                protocol::onProbeCompleted,
+                (failure, nowNanos) -> protocol.onProbeFailed(failure));
     }
 
     @Override

@@ -164,6 +164,7 @@ final class ModelSource {
     final Multiset<String> scannedCollections = HashMultiset.create();
 
     Runnable beforePoll = () -> {};
+    Runnable beforeProbe = () -> {};
     Runnable beforeChunkRead = () -> {};
 
     ModelSource(EventLoop loop) {
@@ -217,6 +218,14 @@ final class ModelSource {
     void renameIntoRules(String collection, int ownerMask) {
         putDocument(collection, 0, ownerMask, false);
         getLastCommit().dataEvent = null;
+    }
+
+    /** Removes every document of {@code collection} with no event, and keeps its identity. */
+    void truncateCollection(String collection) {
+        Commit commit = appendCommit();
+        commit.collections = new TreeMap<>(commit.collections);
+        commit.collections.computeIfPresent(
+                collection, (name, stored) -> new StoredCollection(stored.identity(), new TreeMap<>()));
     }
 
     /** Writes a document, and reports that as a source that has stored no post-image does. */
@@ -331,6 +340,14 @@ final class ModelSource {
         });
         return new CollectionPoll(
                 SentinelDocument.parse(state.sentinel), collections, ranges, hasSilentChanges, postImageTimeout);
+    }
+
+    List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys) {
+        beforeProbe.run();
+        Commit state = selectReadState();
+        return keys.stream()
+                .filter(key -> state.findDocument(collection, KEYS.indexOf(key)) == null)
+                .toList();
     }
 
     private List<PendingRange> splitCollection(String name, StoredCollection stored) {

@@ -215,6 +215,7 @@ final class RandomScenario {
                         collection, loop.getRandom().nextInt(DOCUMENTS_PER_COLLECTION), ModelDocument.ALL_OWNERS),
                 source::invalidateStreams,
                 () -> simulation.moveCollectionSilently(collection, null),
+                () -> simulation.truncateCollection(collection),
                 () -> simulation.moveCollectionSilently(collection, loop.drawElement(List.of("parts", "renamed"))),
                 () -> leader.runOnLeader(nowNanos -> leader.protocol.requestResnapshot(() -> {}, nowNanos)));
         loop.drawElement(faults).run();

@@ -113,6 +113,11 @@ final class Simulation {
         }
     }
 
+    void truncateCollection(String collection) {
+        source.truncateCollection(collection);
+        streams.forEach(stream -> stream.checker.exemptCollection(collection));
+    }
+
     void runUntil(BooleanSupplier condition) {
         if (!loop.runUntil(condition, TIMEOUT)) {
             throw new PromiseChecker.Violation("Liveness: " + describeStreams());

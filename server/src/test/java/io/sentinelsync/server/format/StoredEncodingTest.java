@@ -23,6 +23,7 @@ import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.LogEntry;
+import io.sentinelsync.replicator.log.ProbePositions;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.replicator.log.ScanPlan;
@@ -135,6 +136,7 @@ class StoredEncodingTest {
                         "appliedState " + state.toIndexChange(),
                         "scanPlan " + plan.toIndexChange(false),
                         "scanPlan2 " + plan.toIndexChange(true),
+                        "probePositions " + new ProbePositions(Map.of("jobs", DocumentKey.AFTER_ALL)).toIndexChange(),
                         "rejection " + IndexRecords.encodeRejection("cause"),
                         "sentinel " + sentinel.toBytes()));
     }

@@ -35,6 +35,19 @@ public final class BlockingStages {
 
     private BlockingStages() {}
 
+    /** Returns all of {@code input}, or fails in the name of {@code operation} if that exceeds the buffer limits. */
+    public static List<Bytes> collectDocuments(String operation, Iterator<Bytes> input) {
+        List<Bytes> documents = new ArrayList<>(1);
+        long byteCount = 0;
+        while (input.hasNext()) {
+            Bytes document = input.next();
+            documents.add(document);
+            byteCount += document.length();
+            checkBufferLimits(operation, documents.size(), byteCount);
+        }
+        return documents;
+    }
+
     /** Returns the first {@code limit} documents in a stable sort by {@code order}. */
     public static Iterator<Bytes> sortDocuments(Iterator<Bytes> input, BsonDocument order, int limit) {
         List<FieldPath> paths = order.keySet().stream().map(FieldPath::parse).toList();

@@ -137,7 +137,7 @@ final class Database extends WriteTarget {
         if (existing != null) {
             return existing;
         }
-        var created = new StoredCollection(transaction.getState().version() + 1, null);
+        var created = new StoredCollection(transaction.getState().version() + 1, null, null);
         transaction.updateState(state -> state.withCollection(namespace, created));
         return created;
     }
@@ -149,6 +149,14 @@ final class Database extends WriteTarget {
             transaction.deleteValues(collection.computeSampleIndexId());
             removeNamespace(namespace, ChangeType.DROP, BsonNull.VALUE);
         }
+    }
+
+    /** Removes every document without change events, and keeps the collection's UUID. Creates a missing collection. */
+    void truncateCollection(String namespace) {
+        int identity = findOrCreateCollection(namespace).getIdentity();
+        dropCollection(namespace);
+        transaction.updateState(
+                state -> state.withCollection(namespace, new StoredCollection(state.version() + 1, null, identity)));
     }
 
     void dropDatabase(String database) {

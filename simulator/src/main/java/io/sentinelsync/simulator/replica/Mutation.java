@@ -35,6 +35,8 @@ public record Mutation(Kind kind, String target, boolean isFromService, boolean 
         DROP,
         DROP_DATABASE,
         RENAME,
+        /** Truncates the collection and inserts the arguments, as {@code $out} does. */
+        REPLACE_DOCUMENTS,
         ADD_TO_COUNTER,
         INJECT_FAULT,
         CLEAR_FAULTS,
@@ -71,6 +73,7 @@ public record Mutation(Kind kind, String target, boolean isFromService, boolean 
                     DROP,
                     DROP_DATABASE,
                     RENAME,
+                    REPLACE_DOCUMENTS,
                     ADD_TO_COUNTER,
                     INJECT_FAULT,
                     CLEAR_FAULTS,

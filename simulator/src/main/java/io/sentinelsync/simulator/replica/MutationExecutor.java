@@ -84,6 +84,11 @@ final class MutationExecutor {
                         Namespace.parse(command.getString("to").getValue()).toString(),
                         Values.readFlag(command, "dropTarget"));
             }
+            case REPLACE_DOCUMENTS -> {
+                database.truncateCollection(target);
+                var executor = new WriteExecutor(database, target);
+                mutation.arguments().forEach(document -> executor.executeStatement(Mutation.Kind.INSERT, document));
+            }
             case ADD_TO_COUNTER -> transaction.addToCounter(target, mutation.decodeArgument(0, Long.class));
             case INJECT_FAULT ->
                 injectFault(mutation.decodeArgument(0, Long.class), mutation.decodeArgument(1, Fault.class));

@@ -33,10 +33,21 @@ public record SourceState(
     static final Codec<SourceState> CODEC = Codec.ofJson(SourceState.class);
     private static final int MAX_RECENT_FAULT_IDS = 256;
 
-    /** A collection. Its {@code id} is positive, survives a rename and is never reused. */
-    public record StoredCollection(int id, @Nullable String seededName) {
+    /**
+     * A collection.
+     *
+     * @param id is positive, survives a rename and is never reused
+     * @param originalId the ID before the first truncation, which assigns a new one; null if there was none
+     */
+    public record StoredCollection(
+            int id, @Nullable String seededName, @Nullable Integer originalId) {
         /** The sample index lists about one in this many of the keys that are not seeded. */
         public static final int SAMPLE_INTERVAL = 32;
+
+        /** Returns the number from which the collection's UUID derives. */
+        public int getIdentity() {
+            return requireNonNullElse(originalId, id);
+        }
 
         /** Returns the ID under which the sample index is stored, as keys with empty values. */
         public int computeSampleIndexId() {
@@ -67,7 +78,7 @@ public record SourceState(
         for (SeededCollection seeded : config.baseData().collections()) {
             state = state.withCollection(
                     new Namespace(config.database(), seeded.name()).toString(),
-                    new StoredCollection(state.version + 1, seeded.name()));
+                    new StoredCollection(state.version + 1, seeded.name(), null));
         }
         return state;
     }

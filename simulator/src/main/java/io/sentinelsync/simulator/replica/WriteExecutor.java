@@ -14,7 +14,6 @@ import io.sentinelsync.simulator.query.Update;
 import io.sentinelsync.simulator.query.Values;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -190,14 +189,6 @@ final class WriteExecutor {
     }
 
     private static List<Bytes> collectMatches(Iterator<Bytes> documents, boolean isMulti) {
-        List<Bytes> matches = new ArrayList<>(1);
-        long byteCount = 0;
-        while ((isMulti || matches.isEmpty()) && documents.hasNext()) {
-            Bytes document = documents.next();
-            matches.add(document);
-            byteCount += document.length();
-            BlockingStages.checkBufferLimits("write statement", matches.size(), byteCount);
-        }
-        return matches;
+        return BlockingStages.collectDocuments("write statement", isMulti ? documents : Iterators.limit(documents, 1));
     }
 }

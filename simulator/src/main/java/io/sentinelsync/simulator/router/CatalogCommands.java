@@ -102,7 +102,7 @@ final class CatalogCommands {
     }
 
     private Bytes describeCollection(Namespace namespace, StoredCollection collection) {
-        var uuid = new BsonBinary(UUID.nameUUIDFromBytes(Ints.toByteArray(collection.id())));
+        var uuid = new BsonBinary(UUID.nameUUIDFromBytes(Ints.toByteArray(collection.getIdentity())));
         BsonDocument info = new BsonDocument("readOnly", BsonBoolean.FALSE).append("uuid", uuid);
         if (view.findFaults(Fault.ReportShardKey.class).stream()
                 .anyMatch(fault -> fault.collection().equals(namespace.collection()))) {

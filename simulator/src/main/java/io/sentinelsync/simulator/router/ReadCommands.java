@@ -18,6 +18,7 @@ import io.sentinelsync.simulator.query.ServerCode;
 import io.sentinelsync.simulator.query.Stage;
 import io.sentinelsync.simulator.query.Values;
 import io.sentinelsync.simulator.replica.Counters;
+import io.sentinelsync.simulator.replica.Mutation;
 import io.sentinelsync.simulator.wire.Client;
 import io.sentinelsync.simulator.wire.Command;
 import io.sentinelsync.simulator.wire.CursorBatch;
@@ -25,6 +26,7 @@ import io.sentinelsync.simulator.wire.Reply;
 import io.sentinelsync.simulator.wire.ServerCursor;
 import io.sentinelsync.source.RawBson;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -39,6 +41,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonNull;
+import org.bson.BsonString;
 import org.bson.BsonValue;
 
 /** Executes queries and opens change streams. Thread-safe and blocking. */
@@ -89,6 +92,9 @@ final class ReadCommands {
                     stages.stream().map(Stage::name).toList().toString());
         }
         CollectionReader reader = openReader(command);
+        if (!stages.isEmpty() && stages.get(stages.size() - 1).name().equals("$out")) {
+            return executeOut(command, reader, stages);
+        }
         Iterator<Bytes> documents = pipeline.equals(COUNT_ALL_PIPELINE)
                 ? LongStream.of(reader.readDocumentCount())
                         .filter(count -> count > 0)
@@ -118,6 +124,23 @@ final class ReadCommands {
             BlockingStages.checkBufferLimits("distinct", values.size(), 0);
         });
         return Reply.createSuccess(new BsonDocument("values", new BsonArray(List.copyOf(values))));
+    }
+
+    /** Replaces the documents of the collection that the last of {@code stages} names with the output of the others. */
+    private Reply executeOut(Command command, CollectionReader reader, List<Stage> stages) {
+        if (!(stages.get(stages.size() - 1).argument() instanceof BsonString target)) {
+            throw CommandException.createUnsupported("form of $out", "{db, coll}");
+        }
+        view.checkNoFailover();
+        List<Bytes> documents =
+                BlockingStages.collectDocuments("$out", runPipeline(reader, stages.subList(0, stages.size() - 1)));
+        String namespace = new Namespace(command.getDatabase(), target.getValue()).toString();
+        Bytes reply = primary.submitMutation(
+                        new Mutation(Mutation.Kind.REPLACE_DOCUMENTS, namespace, false, true, documents))
+                .join();
+        return RawBson.wrapDocument(reply).getNumber("ok").intValue() == 1
+                ? cursors.openCursor(new QueryCursor(namespace, Collections.emptyIterator(), null), new BsonDocument())
+                : new Reply(List.of(reply), Reply.Delivery.SEND);
     }
 
     private CollectionReader openReader(Command command) {

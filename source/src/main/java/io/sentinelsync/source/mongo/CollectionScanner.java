@@ -12,6 +12,8 @@ import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -44,6 +46,20 @@ final class CollectionScanner {
 
     long estimateDocumentCount() {
         return session.runCommand(createCommand("count")).getNumber("n").longValue();
+    }
+
+    /** A key that no query can name counts as present. */
+    List<DocumentKey> findMissingKeys(List<DocumentKey> keys) {
+        List<DocumentKey> queried =
+                keys.stream().filter(CollectionScanner::isExpressible).toList();
+        var ids = new BsonArray(queried.stream().map(DocumentKey::toBsonValue).toList());
+        BsonDocument distinct = createCommand("distinct")
+                .append("key", new BsonString("_id"))
+                .append("query", new BsonDocument("_id", new BsonDocument("$in", ids)));
+        Set<DocumentKey> present = session.runCommand(distinct).getArray("values").stream()
+                .map(DocumentKey::fromBsonValue)
+                .collect(Collectors.toSet());
+        return queried.stream().filter(key -> !present.contains(key)).toList();
     }
 
     List<KeyRange> splitKeyRanges(int maxRangeCount) {

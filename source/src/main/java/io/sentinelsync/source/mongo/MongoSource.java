@@ -15,6 +15,7 @@ import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.ResumeToken;
@@ -162,6 +163,11 @@ public final class MongoSource implements Source {
     @Override
     public long estimateDocumentCount(String collection) {
         return runScan(collection, CollectionScanner::estimateDocumentCount);
+    }
+
+    @Override
+    public List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys) {
+        return runScan(collection, scanner -> scanner.findMissingKeys(keys));
     }
 
     @Override

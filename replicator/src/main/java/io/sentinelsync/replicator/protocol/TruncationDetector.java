@@ -1,0 +1,92 @@
+package io.sentinelsync.replicator.protocol;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.ProbePositions;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.source.DocumentKey;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Searches for documents that the source removed without events while their collection kept its identity, as DocumentDB's
+ * {@code $out} does. After each poll it probes the next page of one collection's indexed keys. The collections take turns,
+ * so a small one is checked often however large the others are.
+ *
+ * <p>A probe is not ordered against the events, so a missing key can also be a delete that the stream has yet to apply.
+ * The caller therefore only scans the range of the missing keys, and that scan decides.
+ */
+final class TruncationDetector {
+    private static final int MAX_KEY_COUNT = 500;
+
+    /** A shorter run of failures is a failover of the source. */
+    private static final int REPORTED_FAILURE_COUNT = 10;
+
+    private final IndexOverlay index;
+    private final Sequencer sequencer;
+    private final StreamEffects effects;
+    private final Map<String, DocumentKey> nextKeys;
+    private final Multiset<String> consecutiveFailures = HashMultiset.create();
+    private String lastCollection = "";
+    private boolean isProbing;
+
+    TruncationDetector(IndexReader appliedIndex, IndexOverlay index, Sequencer sequencer, StreamEffects effects) {
+        this.index = index;
+        this.sequencer = sequencer;
+        this.effects = effects;
+        nextKeys = new TreeMap<>(ProbePositions.readFrom(appliedIndex).nextKeys());
+    }
+
+    /** Probes the next of {@code collections}, unless a probe is in progress. */
+    void startProbe(NavigableSet<String> collections, ResourceLimits limits) {
+        if (isProbing || collections.isEmpty()) {
+            return;
+        }
+        isProbing = true;
+        nextKeys.keySet().retainAll(collections);
+        consecutiveFailures.retainAll(collections);
+        lastCollection = Objects.requireNonNullElse(collections.higher(lastCollection), collections.first());
+        IndexOverlay.RangeView view = index.openRange(
+                IndexKeys.encodeDocumentKey(
+                        lastCollection, nextKeys.getOrDefault(lastCollection, DocumentKey.BEFORE_ALL)),
+                IndexKeys.encodeDocumentKey(lastCollection, DocumentKey.AFTER_ALL));
+        long keyCount = Math.min(MAX_KEY_COUNT, 1 + limits.scanBytes() / EncodedChunk.OBJECT_OVERHEAD_BYTES);
+        effects.probeKeys(new KeyProbe(lastCollection, view, (int) keyCount));
+    }
+
+    /** Unless {@code isAccepted}, the page is probed again at its collection's next turn. */
+    void completeProbe(KeyProbe.Result result, boolean isAccepted) {
+        isProbing = false;
+        consecutiveFailures.setCount(result.collection(), 0);
+        if (!isAccepted) {
+            return;
+        }
+        boolean isChanged = result.nextKey().equals(DocumentKey.AFTER_ALL)
+                ? nextKeys.remove(result.collection()) != null
+                : !result.nextKey().equals(nextKeys.put(result.collection(), result.nextKey()));
+        if (isChanged) {
+            sequencer.addIndexChange(new ProbePositions(nextKeys).toIndexChange());
+        }
+    }
+
+    /** A failure shows no difference, so the stream keeps publishing checkpoints. */
+    void failProbe(Throwable failure) {
+        isProbing = false;
+        consecutiveFailures.add(lastCollection);
+        if (consecutiveFailures.count(lastCollection) == REPORTED_FAILURE_COUNT) {
+            effects.recordEvent(Reason.of(ReplicatorError.KEY_PROBE_FAILING, """
+                    The lookup of keys in collection=%s has failed failureCount=%d times in a row, so the stream cannot \
+                    detect documents that $out removes. It keeps retrying. %s\
+                    """.formatted(
+                            lastCollection,
+                            REPORTED_FAILURE_COUNT,
+                            Reason.fromFailure(failure).message())));
+        }
+    }
+}
