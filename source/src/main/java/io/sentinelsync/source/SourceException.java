@@ -45,6 +45,11 @@ public final class SourceException extends ServiceException {
     }
 
     public Finding toFinding(String check) {
-        return new Finding(check, Finding.Severity.ERROR, problem, remedy);
+        return toFinding(check, remedy);
+    }
+
+    /** Returns a finding with {@code otherRemedy} instead of this failure's own. */
+    public Finding toFinding(String check, String otherRemedy) {
+        return new Finding(check, Finding.Severity.ERROR, problem, otherRemedy);
     }
 }

@@ -3,6 +3,7 @@ package io.sentinelsync.cli.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
 import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
@@ -117,6 +118,23 @@ class SourceBehaviorIT extends FaultClusterFixture {
 
         waitForStream(stream -> countResnapshots(stream) == 1);
         assertThat(confirmEdit().rows()).doesNotContainKey("notes/omitted");
+    }
+
+    @Test
+    void reportsCauseOfOutageOnce() {
+        simulator.injectFault(
+                new Fault.FailCommands(List.of("aggregate", "getMore", "listCollections"), 91, 1, UNTIL_CLEARED));
+
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            JsonNode conditions = cluster.getAdmin().getStatus().required("conditions");
+            assertThat(conditions.findValuesAsText("code"))
+                    .contains("SOURCE_UNREACHABLE", "STREAM_STALLED", "SPOOL_FAILING");
+            assertThat(conditions.findValuesAsText("message"))
+                    .filteredOn(message -> message.contains("An injected fault"))
+                    .singleElement()
+                    .asString()
+                    .contains("Remedy");
+        });
     }
 
     @AfterEach

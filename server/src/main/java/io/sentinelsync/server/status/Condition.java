@@ -36,6 +36,7 @@ public record Condition(
         PEER_UNREACHABLE,
         NODE_RECOVERING,
         SOURCE_REFUSED,
+        SOURCE_UNREACHABLE,
         DISK_NEARLY_FULL,
         CERTIFICATE_EXPIRED,
         CERTIFICATE_EXPIRING,

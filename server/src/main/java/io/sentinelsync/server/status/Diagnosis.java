@@ -73,7 +73,8 @@ record Diagnosis(
                     "%d storage partitions have too few reachable copies."
                             .formatted(storage.underReplicatedPartitionCount())));
         }
-        conditions.sort(Comparator.comparing(Condition::severity));
-        return conditions;
+        return SourceOutage.mergeCauses(conditions).stream()
+                .sorted(Comparator.comparing(Condition::severity))
+                .toList();
     }
 }

@@ -1,15 +1,24 @@
 package io.sentinelsync.source.mongo;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoIncompatibleDriverException;
 import com.mongodb.MongoSecurityException;
 import com.mongodb.MongoSocketException;
 import com.mongodb.MongoSocketReadTimeoutException;
+import com.mongodb.MongoTimeoutException;
+import com.mongodb.connection.ClusterDescription;
+import com.mongodb.connection.ServerDescription;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies the driver's exceptions by server error code, because Azure DocumentDB sends no error labels. */
@@ -40,6 +49,9 @@ final class DriverErrors {
 
     private static final int MAX_DETAIL_LENGTH = 600;
 
+    private static final String OUTAGE_REMEDY =
+            "if this lasts longer than a failover, check that the source is running, has a primary and is reachable, and run `doctor`.";
+
     private DriverErrors() {}
 
     static SourceException translateError(String commandName, String database, MongoException error) {
@@ -56,7 +68,37 @@ final class DriverErrors {
         }
         boolean isTimeout = error instanceof MongoSocketReadTimeoutException;
         return new SourceException(
-                isTimeout ? SourceError.SOURCE_TIMEOUT : SourceError.SOURCE_UNAVAILABLE, problem, "", error);
+                isTimeout ? SourceError.SOURCE_TIMEOUT : SourceError.SOURCE_UNAVAILABLE, problem, OUTAGE_REMEDY, error);
+    }
+
+    /** Replaces the driver's message for a failed server selection, which prints its whole view of {@code cluster}. */
+    static SourceException translateSelectionTimeout(
+            String commandName, ClusterDescription cluster, MongoTimeoutException error) {
+        Map<String, List<String>> addressesByState = cluster.getServerDescriptions().stream()
+                .collect(Collectors.groupingBy(
+                        DriverErrors::describeServer,
+                        TreeMap::new,
+                        Collectors.mapping(server -> server.getAddress().toString(), Collectors.toList())));
+        String servers = addressesByState.entrySet().stream()
+                .map(group -> "%s (%s)".formatted(String.join(", ", group.getValue()), group.getKey()))
+                .collect(Collectors.joining("; "));
+        // Without a server, only the driver's message has the cause, such as a failed DNS lookup or another replica set
+        // name.
+        String detail = servers.isEmpty() ? describeError(error) : Ascii.truncate(servers, MAX_DETAIL_LENGTH, "...");
+        return new SourceException(
+                SourceError.SOURCE_UNAVAILABLE,
+                "No server of the source is available for the command %s: %s.".formatted(commandName, detail),
+                OUTAGE_REMEDY,
+                error);
+    }
+
+    private static String describeServer(ServerDescription server) {
+        Throwable failure = server.getException();
+        if (failure == null) {
+            return server.isOk() ? "type=" + server.getType() : "no reply";
+        }
+        Throwable root = Throwables.getRootCause(failure);
+        return Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
     }
 
     /** Returns what {@code error} means for a change stream command, such as a lost position. */

@@ -3,6 +3,7 @@ package io.sentinelsync.source.mongo;
 import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSocketReadTimeoutException;
+import com.mongodb.MongoTimeoutException;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
@@ -63,7 +64,10 @@ final class PinnedSession implements AutoCloseable {
                 recordTimeout();
             }
             pin.recordFailure();
-            throw DriverErrors.translateError(command.getFirstKey(), database, e);
+            throw e instanceof MongoTimeoutException selectionTimeout
+                    ? DriverErrors.translateSelectionTimeout(
+                            command.getFirstKey(), client.getClusterDescription(), selectionTimeout)
+                    : DriverErrors.translateError(command.getFirstKey(), database, e);
         } catch (IllegalStateException e) {
             throw DriverErrors.createClosedError(e);
         }

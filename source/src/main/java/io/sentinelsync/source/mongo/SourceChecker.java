@@ -104,10 +104,8 @@ final class SourceChecker {
             findings.add(
                     e.getKind() == SourceException.Kind.MISCONFIGURED
                             ? e.toFinding(check)
-                            : new Finding(
+                            : e.toFinding(
                                     "connection",
-                                    Severity.ERROR,
-                                    e.getMessage(),
                                     "check that the source is running, and the hosts and TLS options of the source URI."));
         }
     }

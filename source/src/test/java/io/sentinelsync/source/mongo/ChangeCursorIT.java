@@ -22,6 +22,7 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.bson.BsonDocument;
@@ -73,6 +74,12 @@ class ChangeCursorIT extends MongoSourceFixture {
             assertThatThrownBy(cursor::fetchBatch).hasFieldOrPropertyWithValue("kind", SourceException.Kind.TRANSIENT);
         }
         await().atMost(TIMEOUT).until(() -> !source.isReachable());
+        try (var late = MongoSource.connect(new SourceSettings(server.getUri(), database, Duration.ofSeconds(2)))) {
+            assertThatThrownBy(late::readSentinel)
+                    .hasMessageStartingWith(
+                            "No server of the source is available for the command find: %s (Connection refused). Remedy: ",
+                            server.getAddress());
+        }
         server.restartProcess();
 
         await().atMost(TIMEOUT).until(source::isReachable);
