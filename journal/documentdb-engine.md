@@ -45,3 +45,5 @@ The role `readWrite` can create a collection with post-images but cannot enable 
 rules name. It waits 5 s before it recreates a dropped one: creating it at once would race with an application that drops and recreates it with
 other options, and would fail that application's command. A collection under a wildcard cannot be created in advance. It gets post-images at
 its first event, and an update before that still costs a re-snapshot.
+
+This design harmed the source and was replaced: see [source-guest.md](source-guest.md).

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.BsonSamples;
 import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
@@ -79,11 +80,9 @@ class DocumentDbEngineTest {
             report.aggregate(List.of(BsonDocument.parse("{$match: {_id: 2}}"), BsonDocument.parse("{$out: 'report'}")))
                     .toCollection();
 
-            assertThat(await().atMost(TIMEOUT)
-                            .pollInSameThread()
-                            .until(cursor::fetchBatch, events -> !events.isEmpty()))
-                    .map(event -> ((DocumentChange) event).key())
-                    .containsExactly(keys.get(1));
+            List<ChangeEvent> events =
+                    await().atMost(TIMEOUT).pollInSameThread().until(cursor::fetchBatch, batch -> !batch.isEmpty());
+            assertThat(events).map(event -> ((DocumentChange) event).key()).containsExactly(keys.get(1));
         }
         assertThat(source.listCollections(filter).collections()).isEqualTo(before);
         assertThat(source.findMissingKeys("report", keys)).containsExactly(keys.get(0), keys.get(2));

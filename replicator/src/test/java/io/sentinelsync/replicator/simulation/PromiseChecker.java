@@ -92,6 +92,14 @@ final class PromiseChecker {
                 && publishedRows.equals(computeRows(source.getLastCommit()));
     }
 
+    /** Called long after the last write, when no collection is exempt from P2 any more. */
+    void checkFinalRows() {
+        var difference = Maps.difference(computeRows(source.getLastCommit()), publishedRows);
+        checkCondition(
+                !unansweredRequests.isEmpty() || head.state() != StreamState.STREAMING || difference.areEqual(),
+                () -> "P2: the source (left) and the final checkpoint (right) are " + difference);
+    }
+
     void checkEntry(FeedEntry entry, long reportedResnapshotCount) {
         StreamHead next = entry.head();
 

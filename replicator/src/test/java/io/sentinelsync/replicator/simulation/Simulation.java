@@ -130,6 +130,7 @@ final class Simulation {
         long deadlineNanos = loop.getNanos() + TIMEOUT.toNanos();
         while (!streams.stream().allMatch(stream -> stream.checker.hasConverged())) {
             if (loop.getNanos() > deadlineNanos) {
+                streams.forEach(stream -> stream.checker.checkFinalRows());
                 throw new PromiseChecker.Violation("Liveness: " + describeStreams());
             }
             loop.runFor(Duration.ofMillis(100));
