@@ -49,3 +49,7 @@ request, so polls that hang or are discarded count too. A new leader cannot exte
 
 The probe's cost on a real engine is not measured. Adding truncation to the random simulation made one introduced defect surface in a collection that the checker
 exempts, where it was reported as a liveness failure. The checker now reports rows that still differ at the end of a run as a violation of P2.
+
+The model's first probes drew from the simulation's one random generator, which changed every scenario's schedule and failed two. A sweep of 60 seeds showed that
+`SlowSourceTest.replacesReadersThatDeliverNothing` failed for 25 seeds without probes and 11 with them, and the restore between two streams of a migration for none and one, by
+ending its re-snapshot 1.5 s late. Probes now have their own generator. That keeps the scenarios' schedules, and does not remove their dependence on the seed.

@@ -210,7 +210,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
                 CompletableFuture.supplyAsync(
                         () -> probe.compareKeys(context.source()::findMissingKeys),
                         context.resources().getBlockingPool()),
-                protocol::onProbeCompleted,
+                (result, nowNanos) -> protocol.onProbeCompleted(result),
                 (failure, nowNanos) -> protocol.onProbeFailed(failure));
     }
 

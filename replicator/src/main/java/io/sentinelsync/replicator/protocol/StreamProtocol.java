@@ -185,9 +185,8 @@ public final class StreamProtocol {
         }
     }
 
-    public void onProbeCompleted(KeyProbe.Result result, long nowNanos) {
+    public void onProbeCompleted(KeyProbe.Result result) {
         scanner.completeProbe(result);
-        advanceState(nowNanos);
     }
 
     public void onProbeFailed(Throwable failure) {

@@ -24,16 +24,19 @@ import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** Runs the production {@link StreamProtocol}, with its effects on the model source and log. */
 final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
@@ -49,6 +52,7 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     private final Deque<Bytes> entriesInFlight = new ArrayDeque<>();
     private final List<Operation> withheldOperations = new ArrayList<>();
     private final long electedAtSequence;
+    private final RandomGenerator probeRandom;
     private long lastEntryHash;
     private long currentCursorId;
     private ModelSource.Cursor cursor;
@@ -61,6 +65,7 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
         process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
         router = new CursorRouter(stream.id, this, process);
         electedAtSequence = simulation.source.getLastCommit().sequence;
+        probeRandom = new SplittableRandom(loop.getNanos());
         lastEntryHash = stream.getState().head().position().hash();
         scans = new ScanClient(stream.id, process);
         evaluator = stream.evaluator;
@@ -166,12 +171,18 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
                 (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
     }
 
+    /** Probes run throughout every scenario. Their delays have their own generator, so they shift no other random draw. */
     @Override
     public void probeKeys(KeyProbe probe) {
-        callSource(
-                () -> probe.compareKeys(simulation.source::findMissingKeys),
-                protocol::onProbeCompleted,
-                (failure, nowNanos) -> protocol.onProbeFailed(failure));
+        loop.scheduleTask(drawProbeDelay(), () -> {
+            try {
+                KeyProbe.Result result = probe.compareKeys(
+                        (collection, keys) -> simulation.source.findMissingKeys(collection, keys, probeRandom));
+                process.scheduleTask(drawProbeDelay().toNanos(), () -> protocol.onProbeCompleted(result));
+            } catch (SourceException e) {
+                process.scheduleTask(drawProbeDelay().toNanos(), () -> protocol.onProbeFailed(e));
+            }
+        });
     }
 
     @Override
@@ -219,6 +230,10 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     @Override
     public void confirmRecovery() {
         stream.checker.checkCheckpointFollows(electedAtSequence);
+    }
+
+    private Duration drawProbeDelay() {
+        return Duration.ofMillis(probeRandom.nextInt(probeRandom.nextInt(10) == 0 ? 400 : 4));
     }
 
     private void handlePeriodicTimer(long nowNanos) {

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonInt32;
@@ -342,9 +343,11 @@ final class ModelSource {
                 SentinelDocument.parse(state.sentinel), collections, ranges, hasSilentChanges, postImageTimeout);
     }
 
-    List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys) {
+    List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys, RandomGenerator random) {
         beforeProbe.run();
-        Commit state = selectReadState();
+        checkAvailable();
+        int lagCommits = random.nextBoolean() ? random.nextInt(maxReadLagCommits + 1) : 0;
+        Commit state = frozenReadState != null ? frozenReadState : log.get(Math.max(0, log.size() - 1 - lagCommits));
         return keys.stream()
                 .filter(key -> state.findDocument(collection, KEYS.indexOf(key)) == null)
                 .toList();
