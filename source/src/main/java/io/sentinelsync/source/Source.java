@@ -21,7 +21,7 @@ public interface Source extends SentinelStore, AutoCloseable {
 
     /**
      * Like {@link #openCursor}, for several streams. The state of one collection must not stop the others, so it does not
-     * check them. It prefers a secondary.
+     * check them. It prefers a secondary, and fails as TRANSIENT when it should be reopened on another member.
      *
      * @param readerIndex readers with consecutive indexes prefer different servers
      */
@@ -56,6 +56,9 @@ public interface Source extends SentinelStore, AutoCloseable {
 
     /** Checks the requirements on the source without changing any document. Failures are returned as findings. */
     List<Finding> checkSource(CollectionFilter filter);
+
+    /** Returns the members of a replica set as of their last heartbeats, or nothing for another source. It does not block. */
+    List<SourceMember> listMembers();
 
     @Override
     void close();

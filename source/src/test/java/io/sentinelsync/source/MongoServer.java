@@ -12,6 +12,7 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import io.sentinelsync.core.FreePorts;
+import io.sentinelsync.core.StreamId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -129,6 +130,21 @@ public final class MongoServer implements AutoCloseable {
         runAdminCommand(
                 "{configureFailPoint: 'setYieldAllLocksWait', mode: '%s', data: {namespace: 'local.oplog.rs', waitForMillis: 20}}"
                         .formatted(isSlow ? "alwaysOn" : "off"));
+    }
+
+    /** Stops or resumes this secondary's replication. It keeps answering commands meanwhile. */
+    public void setReplicationPaused(boolean isPaused) {
+        runAdminCommand("{configureFailPoint: 'rsSyncApplyStop', mode: '%s'}".formatted(isPaused ? "alwaysOn" : "off"));
+    }
+
+    /** Returns whether this server has a change cursor of {@code streamId} on {@code database}. */
+    public boolean hasCursor(String database, StreamId streamId) {
+        List<BsonDocument> pipeline = List.of(
+                BsonDocument.parse("{$currentOp: {idleCursors: true}}"),
+                BsonDocument.parse(
+                        "{$match: {'cursor.originatingCommand.comment': '%s', 'cursor.originatingCommand.$db': '%s'}}"
+                                .formatted(streamId, database)));
+        return client.getDatabase("admin").aggregate(pipeline).first() != null;
     }
 
     /** Counts the running getMore commands on {@code database} that have yielded at least {@code minYieldCount} times. */

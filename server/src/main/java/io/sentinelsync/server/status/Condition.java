@@ -37,6 +37,7 @@ public record Condition(
         NODE_RECOVERING,
         SOURCE_REFUSED,
         SOURCE_UNREACHABLE,
+        SOURCE_MEMBER_LAGGING,
         DISK_NEARLY_FULL,
         CERTIFICATE_EXPIRED,
         CERTIFICATE_EXPIRING,

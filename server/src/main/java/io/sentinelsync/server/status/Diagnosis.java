@@ -9,6 +9,7 @@ import io.sentinelsync.server.status.ClusterStatus.NodeView;
 import io.sentinelsync.server.status.ClusterStatus.SpoolView;
 import io.sentinelsync.server.status.ClusterStatus.StreamView;
 import io.sentinelsync.server.status.Condition.Code;
+import io.sentinelsync.source.SourceMember;
 import io.sentinelsync.storage.StorageStatus;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ record Diagnosis(
         List<StreamView> streams,
         List<NodeView> nodes,
         List<SpoolView> spools,
+        List<SourceMember> sourceMembers,
         StorageStatus storage,
         List<LoadSample> load) {
     /** Returns the most severe conditions first. */
@@ -65,6 +67,15 @@ record Diagnosis(
         gateways.forEach(gateway -> failureSamples.putAll(gateway.failureSamples()));
         conditions.addAll(LoadConditions.listConditions(load, failureSamples, time));
         nodes.forEach(node -> conditions.addAll(NodeConditions.listConditions(node, reachableNodes, time)));
+        sourceMembers.stream()
+                .filter(SourceMember::isLagging)
+                .map(member -> "%s by %.1f s".formatted(member.address(), member.lagMillis() / 1e3))
+                .reduce((left, right) -> left + ", " + right)
+                .ifPresent(members -> conditions.add(Condition.ofCluster(
+                        WARNING,
+                        Code.SOURCE_MEMBER_LAGGING,
+                        "Members of the source lag behind their replica set: %s. The readers use other members if the read preference allows any. Remedy: repair those members' replication."
+                                .formatted(members))));
         conditions.addAll(SpoolConditions.listConditions(spools, !streams.isEmpty()));
         if (storage.underReplicatedPartitionCount() > 0) {
             conditions.add(Condition.ofCluster(

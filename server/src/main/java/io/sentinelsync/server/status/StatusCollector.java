@@ -24,6 +24,7 @@ import io.sentinelsync.server.status.ClusterStatus.Load;
 import io.sentinelsync.server.status.ClusterStatus.NodeView;
 import io.sentinelsync.server.status.ClusterStatus.SpoolView;
 import io.sentinelsync.server.status.ClusterStatus.StreamView;
+import io.sentinelsync.source.Source;
 import io.sentinelsync.storage.StorageAdmin;
 import io.sentinelsync.storage.StorageStatus;
 import java.time.Duration;
@@ -48,12 +49,15 @@ public final class StatusCollector {
 
     private final ClusterContext context;
     private final StorageAdmin storage;
+    private final Source source;
     private final LoadArchive loadArchive;
     private final Optional<Duration> sourceRetention;
 
-    public StatusCollector(ClusterContext context, StorageAdmin storage, Optional<Duration> sourceRetention) {
+    public StatusCollector(
+            ClusterContext context, StorageAdmin storage, Source source, Optional<Duration> sourceRetention) {
         this.context = context;
         this.storage = storage;
+        this.source = source;
         this.loadArchive = new LoadArchive(context);
         this.sourceRetention = sourceRetention;
     }
@@ -83,6 +87,7 @@ public final class StatusCollector {
                 streams,
                 nodes,
                 spools.join(),
+                source.listMembers(),
                 storageStatus.join(),
                 load.join());
         return new ClusterStatus(

@@ -26,6 +26,7 @@ final class MongoChangeCursor implements ChangeCursor {
     private final CollectionFilter filter;
     private final ChangeEventParser parser;
     private final TimeoutLevel timeout;
+    private final MemberMonitor member;
     private final Executor cleaner;
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -38,6 +39,7 @@ final class MongoChangeCursor implements ChangeCursor {
             String database,
             CollectionFilter filter,
             TimeoutLevel timeout,
+            MemberMonitor member,
             Executor cleaner) {
         this.reader = reader;
         this.dialect = dialect;
@@ -45,6 +47,7 @@ final class MongoChangeCursor implements ChangeCursor {
         this.filter = filter;
         this.parser = new ChangeEventParser(filter);
         this.timeout = timeout;
+        this.member = member;
         this.cleaner = cleaner;
     }
 
@@ -60,7 +63,7 @@ final class MongoChangeCursor implements ChangeCursor {
         try {
             return parseBatch(readBatch(targetBytes));
         } catch (SourceException e) {
-            failure = DriverErrors.translateChangeStreamError(e, false);
+            failure = member.translateError(e, false);
             throw failure;
         }
     }
@@ -90,7 +93,7 @@ final class MongoChangeCursor implements ChangeCursor {
                 openServerCursor(streamId, CollectionFilter.of(filter.names(), filter.prefixes()), resumeAfter);
                 return;
             }
-            throw DriverErrors.translateChangeStreamError(e, resumeAfter != null);
+            throw member.translateError(e, resumeAfter != null);
         }
     }
 
@@ -98,6 +101,7 @@ final class MongoChangeCursor implements ChangeCursor {
         if (closed.get()) {
             throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The change cursor is closed.");
         }
+        member.checkServer();
         return reader.readBatch(targetBytes);
     }
 

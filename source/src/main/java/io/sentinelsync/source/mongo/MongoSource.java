@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
@@ -22,6 +23,7 @@ import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.SourceMember;
 import io.sentinelsync.source.SourceSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,17 +75,16 @@ public final class MongoSource implements Source {
 
     @Override
     public ChangeCursor openCursor(StreamId streamId, CollectionFilter filter, @Nullable ResumeToken resumeAfter) {
-        CursorHistory history = getHistory(streamId);
-        PinnedSession session = clients.openReadSession(history.timeout(), history.getServerPreference(filter));
+        PinnedSession session =
+                openCursorSession(streamId, ReadPreference.primary(), streamId.hashCode(), filter, resumeAfter);
         return openCursor(streamId, session, filter, false, resumeAfter);
     }
 
     @Override
     public ChangeCursor openSharedCursor(
             StreamId readerId, int readerIndex, CollectionFilter filter, @Nullable ResumeToken resumeAfter) {
-        CursorHistory history = getHistory(readerId);
         PinnedSession session =
-                clients.openReaderSession(history.timeout(), history.getServerPreference(filter), readerIndex);
+                openCursorSession(readerId, clients.getReadPreference(), readerIndex, filter, resumeAfter);
         return openCursor(readerId, session, filter, true, resumeAfter);
     }
 
@@ -95,7 +96,21 @@ public final class MongoSource implements Source {
     }
 
     private CursorHistory getHistory(StreamId streamId) {
-        return cursorHistories.computeIfAbsent(streamId, id -> CursorHistory.create(clients.getBaseTimeout()));
+        return cursorHistories.computeIfAbsent(
+                streamId, id -> CursorHistory.create(clients.getBaseTimeout(), clients.getHealth()));
+    }
+
+    private PinnedSession openCursorSession(
+            StreamId streamId,
+            ReadPreference readPreference,
+            int readerIndex,
+            CollectionFilter filter,
+            @Nullable ResumeToken resumeAfter) {
+        CursorHistory history = getHistory(streamId);
+        var request = new MemberSelector.Request(
+                readPreference, readerIndex, filter, history.splitPolicy().isSplit());
+        history.selector().beginCursor(request, resumeAfter, System.nanoTime());
+        return clients.openCursorSession(history.timeout(), history.selector());
     }
 
     /** Takes ownership of {@code session}. */
@@ -111,7 +126,6 @@ public final class MongoSource implements Source {
         try {
             Dialect dialect = clients.detectDialect(session);
             ServerAddress server = session.getServer();
-            history.recordCursor(server, filter);
             // Creating the sentinel's collection needs the primary, even if the cursor is on a secondary.
             try (PinnedSession catalogSession =
                     clients.openReadSession(history.timeout(), candidate -> candidate.equals(server))) {
@@ -129,7 +143,13 @@ public final class MongoSource implements Source {
                 reader = new SplitEventReader(parts, history.splitPolicy(), cursorExecutor);
             }
             cursor = new MongoChangeCursor(
-                    reader, dialect, session.getDatabase(), filter, history.timeout(), this::scheduleCleanup);
+                    reader,
+                    dialect,
+                    session.getDatabase(),
+                    filter,
+                    history.timeout(),
+                    new MemberMonitor(history.selector(), session),
+                    this::scheduleCleanup);
         } catch (RuntimeException e) {
             session.close();
             throw e;
@@ -217,6 +237,11 @@ public final class MongoSource implements Source {
     @Override
     public boolean replaceSentinel(@Nullable Bytes expected, BsonDocument replacement) {
         return sentinel.replaceSentinel(expected, replacement);
+    }
+
+    @Override
+    public List<SourceMember> listMembers() {
+        return clients.listMembers();
     }
 
     @Override

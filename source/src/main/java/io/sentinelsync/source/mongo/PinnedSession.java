@@ -7,6 +7,7 @@ import com.mongodb.MongoTimeoutException;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
+import com.mongodb.connection.ClusterDescription;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
 import org.bson.BsonDocument;
@@ -43,6 +44,10 @@ final class PinnedSession implements AutoCloseable {
     @Nullable
     ServerAddress getServer() {
         return pin.getServer();
+    }
+
+    ClusterDescription getCluster() {
+        return client.getClusterDescription();
     }
 
     /** Runs {@code command} on the replicated database. */

@@ -4,17 +4,19 @@ import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import com.mongodb.connection.ClusterDescription;
 import com.mongodb.connection.ServerDescription;
-import com.mongodb.connection.ServerType;
 import com.mongodb.selector.ServerSelector;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * the calling thread, so the current pin is passed in a thread-local variable.
  */
 final class PinningServerSelector implements ServerSelector {
-    private static final long LATENCY_WINDOW_NANOS = Duration.ofMillis(15).toNanos();
+    /** A server whose round trip exceeds the shortest by more than this ranks behind the others. */
+    static final long LATENCY_WINDOW_NANOS = Duration.ofMillis(15).toNanos();
 
     private final ServerHealth health;
 
@@ -35,20 +38,12 @@ final class PinningServerSelector implements ServerSelector {
 
     /** Returns a pin that, among equally healthy writable servers, chooses one that satisfies {@code preference}. */
     Pin createPin(Predicate<ServerAddress> preference) {
-        return new Pin(
-                ReadPreference.primary(),
-                preference,
-                ThreadLocalRandom.current().nextInt());
+        return new Pin(ReadPreference.primary(), candidates -> chooseWritableServer(candidates, preference));
     }
 
-    /**
-     * Like {@link #createPin}, among the servers of {@code readPreference}, of which the primary comes last. On a busy
-     * primary, a cursor's one thread competes with all writers for the cores, and falls behind them.
-     *
-     * @param choiceIndex selects among equal servers, in the order of their addresses
-     */
-    Pin createReaderPin(ReadPreference readPreference, Predicate<ServerAddress> preference, int choiceIndex) {
-        return new Pin(readPreference, preference, choiceIndex);
+    /** Returns a pin that binds to the first server that {@code choice} returns, whatever that server's role. */
+    Pin createCursorPin(Supplier<Optional<ServerAddress>> choice) {
+        return new Pin(ReadPreference.nearest(), candidates -> choice.get());
     }
 
     /** Returns a pin that is already bound to {@code server}. */
@@ -64,18 +59,35 @@ final class PinningServerSelector implements ServerSelector {
         return pin == null ? cluster.getServerDescriptions() : pin.selectServer(cluster.getServerDescriptions());
     }
 
+    private Optional<ServerAddress> chooseWritableServer(
+            List<ServerDescription> candidates, Predicate<ServerAddress> preference) {
+        long nowNanos = System.nanoTime();
+        long maxRoundTripNanos = LATENCY_WINDOW_NANOS
+                + candidates.stream()
+                        .mapToLong(ServerDescription::getRoundTripTimeNanos)
+                        .min()
+                        .orElse(0);
+        List<ServerDescription> shuffled = new ArrayList<>(candidates);
+        Collections.shuffle(shuffled, ThreadLocalRandom.current());
+        return shuffled.stream()
+                .min(Comparator.comparing(
+                                (ServerDescription candidate) -> health.isSilent(candidate.getAddress(), nowNanos))
+                        .thenComparingLong(candidate -> health.getFailurePenalty(candidate.getAddress(), nowNanos))
+                        .thenComparing(candidate -> !preference.test(candidate.getAddress()))
+                        .thenComparing(candidate -> candidate.getRoundTripTimeNanos() > maxRoundTripNanos))
+                .map(ServerDescription::getAddress);
+    }
+
     /** Binds to a server at its first command. Not thread-safe. */
     final class Pin {
         private final ReadPreference readPreference;
-        private final Predicate<ServerAddress> preference;
-        private final int choiceIndex;
+        private final Function<List<ServerDescription>, Optional<ServerAddress>> chooser;
         private @Nullable ServerAddress server;
         private boolean hasSelectedServer;
 
-        private Pin(ReadPreference readPreference, Predicate<ServerAddress> preference, int choiceIndex) {
+        private Pin(ReadPreference readPreference, Function<List<ServerDescription>, Optional<ServerAddress>> chooser) {
             this.readPreference = readPreference;
-            this.preference = preference;
-            this.choiceIndex = choiceIndex;
+            this.chooser = chooser;
         }
 
         <T> T runPinned(Function<ReadPreference, T> command) {
@@ -105,10 +117,7 @@ final class PinningServerSelector implements ServerSelector {
 
         private List<ServerDescription> selectServer(List<ServerDescription> candidates) {
             if (server == null) {
-                if (candidates.isEmpty()) {
-                    return candidates;
-                }
-                server = chooseServer(candidates).getAddress();
+                server = chooser.apply(candidates).orElse(null);
             }
             for (ServerDescription candidate : candidates) {
                 if (candidate.getAddress().equals(server)) {
@@ -117,34 +126,12 @@ final class PinningServerSelector implements ServerSelector {
                 }
             }
             if (!hasSelectedServer) {
-                // A new client has yet to discover the server of a bound pin.
+                // No server is chosen yet, or a new client has yet to discover the server of a bound pin.
                 return List.of();
             }
             // An empty result would make the driver wait for the server until its selection timeout.
             throw new SourceException(
                     SourceError.SOURCE_UNAVAILABLE, "The source server=%s is down.".formatted(server));
-        }
-
-        private ServerDescription chooseServer(List<ServerDescription> candidates) {
-            long nowNanos = System.nanoTime();
-            long maxRoundTripNanos = LATENCY_WINDOW_NANOS
-                    + candidates.stream()
-                            .mapToLong(ServerDescription::getRoundTripTimeNanos)
-                            .min()
-                            .orElseThrow();
-            Comparator<ServerDescription> order = Comparator.comparing(
-                            (ServerDescription candidate) -> health.isSilent(candidate.getAddress(), nowNanos))
-                    .thenComparingLong(candidate -> health.getFailurePenalty(candidate.getAddress(), nowNanos))
-                    .thenComparing(candidate -> !preference.test(candidate.getAddress()))
-                    .thenComparing(candidate -> candidate.getRoundTripTimeNanos() > maxRoundTripNanos)
-                    .thenComparing(candidate -> candidate.getType() == ServerType.REPLICA_SET_PRIMARY);
-            ServerDescription best = Collections.min(candidates, order);
-            List<ServerDescription> equals = candidates.stream()
-                    .filter(candidate -> candidate.equals(best) || order.compare(candidate, best) == 0)
-                    .sorted(Comparator.comparing(
-                            candidate -> candidate.getAddress().toString()))
-                    .toList();
-            return equals.get(Math.floorMod(choiceIndex, equals.size()));
         }
     }
 }

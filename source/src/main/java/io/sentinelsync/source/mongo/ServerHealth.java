@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
 
 /**
  * Tracks heartbeats and failures per server. The driver keeps selecting a server after a read timeout, and notices a
@@ -21,16 +22,28 @@ final class ServerHealth implements ServerMonitorListener {
     private final long startNanos = System.nanoTime();
     private final Map<ServerAddress, Long> lastHeartbeatNanos = new ConcurrentHashMap<>();
     private final Map<ServerAddress, Long> lastFailureNanos = new ConcurrentHashMap<>();
+    private final MemberLag memberLag = new MemberLag();
     private volatile long lastWritableNanos = startNanos;
 
     @Override
     public void serverHeartbeatSucceeded(ServerHeartbeatSucceededEvent event) {
         long nowNanos = System.nanoTime();
-        lastHeartbeatNanos.put(event.getConnectionId().getServerId().getAddress(), nowNanos);
+        ServerAddress server = event.getConnectionId().getServerId().getAddress();
+        lastHeartbeatNanos.put(server, nowNanos);
         BsonDocument hello = event.getReply();
+        if (hello.get("lastWrite") instanceof BsonDocument lastWrite
+                && lastWrite.get("majorityOpTime") instanceof BsonDocument opTime
+                && opTime.get("ts") instanceof BsonTimestamp timestamp) {
+            // The offset keeps the order of the unsigned value in a signed long.
+            memberLag.recordPosition(server, timestamp.getValue() + Long.MIN_VALUE, nowNanos);
+        }
         if (BsonBoolean.TRUE.equals(hello.get("isWritablePrimary")) || BsonBoolean.TRUE.equals(hello.get("ismaster"))) {
             lastWritableNanos = nowNanos;
         }
+    }
+
+    MemberLag getMemberLag() {
+        return memberLag;
     }
 
     void recordFailure(ServerAddress server) {

@@ -32,6 +32,7 @@ final class SourceChecker {
         runCheck("topology", () -> {
             Dialect dialect = clients.detectDialect(session);
             checkTopology(dialect);
+            checkReadPreference();
             var catalog = new Catalog(session, dialect);
             runCheck("permissions", () -> {
                 List<Catalog.Entry> entries = catalog.listEntries(filter);
@@ -54,6 +55,18 @@ final class SourceChecker {
                     Severity.WARNING,
                     "The source is a DocumentDB cluster that does not report its shard count, and source.assume_single_shard is set.",
                     "never add a shard to the cluster; the service would not detect it."));
+        }
+    }
+
+    /** Selects a server as a reader does. */
+    private void checkReadPreference() {
+        CursorHistory history = CursorHistory.create(clients.getBaseTimeout(), clients.getHealth());
+        var request = new MemberSelector.Request(clients.getReadPreference(), 0, CollectionFilter.NONE, false);
+        history.selector().beginCursor(request, null, System.nanoTime());
+        try (PinnedSession reader = clients.openCursorSession(history.timeout(), history.selector())) {
+            reader.runCommand(BsonDocument.parse("{ping: 1}"));
+        } catch (SourceException e) {
+            findings.add(e.toFinding("read-preference"));
         }
     }
 

@@ -3,14 +3,19 @@ package io.sentinelsync.source.mongo;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.mongodb.MongoClientSettings;
+import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import com.mongodb.connection.ServerDescription;
 import com.mongodb.spi.dns.DnsClient;
 import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.SourceMember;
 import io.sentinelsync.source.SourceSettings;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -56,10 +61,11 @@ final class SourceClients implements AutoCloseable {
                 getReadClient(timeout.getTimeout()), settings.database(), selector.createPin(preference), timeout);
     }
 
-    /** Like {@link #openReadSession}, on any server that the read preference allows. */
-    PinnedSession openReaderSession(TimeoutLevel timeout, Predicate<ServerAddress> preference, int readerIndex) {
+    /** Like {@link #openReadSession}, on the server that {@code memberSelector} chooses. */
+    PinnedSession openCursorSession(TimeoutLevel timeout, MemberSelector memberSelector) {
         MongoClient client = getReadClient(timeout.getTimeout());
-        PinningServerSelector.Pin pin = selector.createReaderPin(client.getReadPreference(), preference, readerIndex);
+        PinningServerSelector.Pin pin = selector.createCursorPin(
+                () -> memberSelector.selectServer(client.getClusterDescription(), System.nanoTime()));
         return new PinnedSession(client, settings.database(), pin, timeout);
     }
 
@@ -90,6 +96,30 @@ final class SourceClients implements AutoCloseable {
     Dialect getDialect(PinnedSession session) {
         Dialect known = dialect;
         return known != null ? known : detectDialect(session);
+    }
+
+    /** Returns the read preference of shared cursors. */
+    ReadPreference getReadPreference() {
+        return requireResolved(driverSettings).getReadPreference();
+    }
+
+    ServerHealth getHealth() {
+        return health;
+    }
+
+    List<SourceMember> listMembers() {
+        MongoClient client = writeClient;
+        if (client == null) {
+            return List.of();
+        }
+        MemberLag lag = health.getMemberLag();
+        return client.getClusterDescription().getServerDescriptions().stream()
+                .filter(server -> server.isReplicaSetMember() && (server.isPrimary() || server.isSecondary()))
+                .map(ServerDescription::getAddress)
+                .map(member ->
+                        new SourceMember(member.toString(), lag.getLag(member).toMillis(), lag.isLagging(member)))
+                .sorted(Comparator.comparing(SourceMember::address))
+                .toList();
     }
 
     Duration getBaseTimeout() {

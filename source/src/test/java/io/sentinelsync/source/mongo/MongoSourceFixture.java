@@ -7,8 +7,10 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.MongoServer;
+import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceSettings;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.awaitility.core.ConditionFactory;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -76,14 +79,23 @@ abstract class MongoSourceFixture {
     /** Fetches until there are {@code eventCount} events or the cursor ends. */
     static List<ChangeEvent> fetchEvents(ChangeCursor cursor, int eventCount) {
         List<ChangeEvent> events = new ArrayList<>();
-        await().atMost(TIMEOUT)
-                .pollInterval(Duration.ofMillis(1))
-                .pollInSameThread()
-                .until(() -> {
-                    events.addAll(cursor.fetchBatch());
-                    return events.size() >= eventCount || events.stream().anyMatch(Discontinuity.class::isInstance);
-                });
+        pollInSameThread().until(() -> {
+            events.addAll(cursor.fetchBatch());
+            return events.size() >= eventCount || events.stream().anyMatch(Discontinuity.class::isInstance);
+        });
         return events;
+    }
+
+    static ConditionFactory pollInSameThread() {
+        return await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(1)).pollInSameThread();
+    }
+
+    /** Creates the sentinel with the counter 1, and returns the token of that write. */
+    ResumeToken writeFirstSentinel() {
+        try (ChangeCursor cursor = source.openCursor(new StreamId(0xf1), CollectionFilter.NONE, null)) {
+            source.replaceSentinel(null, createSentinel(1, 1));
+            return ((SentinelChange) fetchEvents(cursor, 1).get(0)).token();
+        }
     }
 
     static void assertFailsWith(SourceError code, String messagePart, Runnable call) {

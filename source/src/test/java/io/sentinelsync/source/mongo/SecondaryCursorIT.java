@@ -3,6 +3,7 @@ package io.sentinelsync.source.mongo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
@@ -12,9 +13,11 @@ import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.MongoServer;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceMember;
 import io.sentinelsync.source.SourceSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The servers of shared cursors, on a replica set of three members. */
 class SecondaryCursorIT extends MongoSourceFixture {
@@ -46,11 +51,76 @@ class SecondaryCursorIT extends MongoSourceFixture {
 
     @Test
     void placesConsecutiveReadersOnDifferentSecondaries() {
-        // A new client chooses among the members that it has discovered so far.
-        await().atMost(TIMEOUT)
-                .untilAsserted(
-                        () -> assertThat(List.of(findServerOfNewReader(source, 0), findServerOfNewReader(source, 1)))
-                                .containsExactlyInAnyOrderElementsOf(SECONDARIES));
+        assertThat(List.of(findServerOfNewReader(source, 0), findServerOfNewReader(source, 1)))
+                .containsExactlyInAnyOrderElementsOf(SECONDARIES);
+    }
+
+    @Test
+    void leavesLaggingSecondariesAndSeparatesReadersAgain() {
+        ResumeToken start = writeFirstSentinel();
+        List<StreamId> readerIds = List.of(new StreamId(0x10), new StreamId(0x11));
+        try (ReopeningReader first = createReader(readerIds.get(0), 0, start);
+                ReopeningReader second = createReader(readerIds.get(1), 1, start)) {
+            readNewBump(first, second);
+            List<MongoServer> initialServers =
+                    readerIds.stream().map(this::findServer).toList();
+
+            for (MongoServer secondary : initialServers) {
+                secondary.setReplicationPaused(true);
+                // A batch that was already being applied still completes.
+                readNewBump(first, second);
+                readNewBump(first, second);
+
+                assertThat(first.failures).anyMatch(failure -> failure.contains(secondary.getAddress() + " is lag"));
+            }
+            assertThat(source.listMembers())
+                    .filteredOn(SourceMember::isLagging)
+                    .map(SourceMember::address)
+                    .containsExactlyInAnyOrderElementsOf(Lists.transform(SECONDARIES, MongoServer::getAddress));
+            assertThat(readerIds).allMatch(readerId -> server.hasCursor(database, readerId));
+
+            SECONDARIES.forEach(secondary -> secondary.setReplicationPaused(false));
+            pollInSameThread().until(() -> {
+                first.fetchCounter();
+                second.fetchCounter();
+                return initialServers.get(0).hasCursor(database, readerIds.get(0))
+                        && initialServers.get(1).hasCursor(database, readerIds.get(1));
+            });
+            readNewBump(first, second);
+
+            assertThat(initialServers).containsExactlyInAnyOrderElementsOf(SECONDARIES);
+            assertThat(first.counters).containsExactly(2L, 3L, 4L, 5L, 6L, 7L).isEqualTo(second.counters);
+        } finally {
+            SECONDARIES.forEach(secondary -> secondary.setReplicationPaused(false));
+        }
+    }
+
+    @Test
+    void triesPrimaryAfterBothSecondariesFail() {
+        ResumeToken start = writeFirstSentinel();
+        String failPoint = "{configureFailPoint: 'failCommand', mode: '%s', data: {appName: 'sentinel-sync',"
+                + " failCommands: ['getMore'], errorCode: 43}}";
+        SECONDARIES.forEach(secondary -> secondary.runAdminCommand(failPoint.replace("%s", "alwaysOn")));
+        try (ReopeningReader reader = createReader(STREAM, 0, start)) {
+            readNewBump(reader);
+
+            assertThat(findServer(STREAM)).isSameAs(server);
+        } finally {
+            SECONDARIES.forEach(secondary -> secondary.runAdminCommand(failPoint.replace("%s", "off")));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"secondary, 0", "secondary&readPreferenceTags=zone:none, 1", "nearest&readPreferenceTags=zone:none, 1"})
+    void reportsReadPreferenceThatNoMemberSatisfies(String preference, int expectedErrorCount) {
+        var settings = new SourceSettings(server.getUri() + "&readPreference=" + preference, database, TIMEOUT);
+        try (MongoSource checked = MongoSource.connect(settings)) {
+            assertThat(checked.checkSource(CollectionFilter.NONE))
+                    .filteredOn(finding -> finding.severity() == Finding.Severity.ERROR)
+                    .hasSize(expectedErrorCount)
+                    .allMatch(finding -> finding.check().equals("read-preference")
+                            && finding.message().contains("zone"));
+        }
     }
 
     @Test
@@ -78,7 +148,7 @@ class SecondaryCursorIT extends MongoSourceFixture {
             }
             log.updateOne(Filters.eq(1), Updates.set("state", 2));
             log.updateOne(Filters.eq(1), Updates.set("state", 3));
-            await().atMost(TIMEOUT).until(() -> !hasCursor(firstServer, STREAM));
+            await().atMost(TIMEOUT).until(() -> !firstServer.hasCursor(database, STREAM));
 
             try (ChangeCursor cursor = reader.openSharedCursor(STREAM, 0, FILTER, token)) {
                 assertThat(findServer(STREAM)).isIn(SECONDARIES).isNotSameAs(firstServer);
@@ -86,6 +156,18 @@ class SecondaryCursorIT extends MongoSourceFixture {
                         .map(SecondaryCursorIT::getState)
                         .containsExactly(2, 3);
             }
+        }
+    }
+
+    private ReopeningReader createReader(StreamId readerId, int readerIndex, ResumeToken start) {
+        return new ReopeningReader(
+                start, token -> source.openSharedCursor(readerId, readerIndex, CollectionFilter.NONE, token));
+    }
+
+    private void readNewBump(ReopeningReader... readers) {
+        long counter = bumpSentinel().orElseThrow();
+        for (ReopeningReader reader : readers) {
+            pollInSameThread().until(() -> reader.fetchCounter() == counter);
         }
     }
 
@@ -99,18 +181,9 @@ class SecondaryCursorIT extends MongoSourceFixture {
 
     private MongoServer findServer(StreamId readerId) {
         return Stream.concat(Stream.of(server), SECONDARIES.stream())
-                .filter(member -> hasCursor(member, readerId))
+                .filter(member -> member.hasCursor(database, readerId))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private boolean hasCursor(MongoServer member, StreamId readerId) {
-        List<BsonDocument> pipeline = List.of(
-                BsonDocument.parse("{$currentOp: {idleCursors: true}}"),
-                BsonDocument.parse(
-                        "{$match: {'cursor.originatingCommand.comment': '%s', 'cursor.originatingCommand.$db': '%s'}}"
-                                .formatted(readerId, database)));
-        return member.getClient().getDatabase("admin").aggregate(pipeline).first() != null;
     }
 
     private static int getState(ChangeEvent event) {
