@@ -1,6 +1,7 @@
 package io.sentinelsync.bench.access;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.cluster.AdminClient;
@@ -242,6 +243,14 @@ public final class ServiceControl {
         return Collections.max(candidates, Comparator.comparingLong(node -> scoreNode(status, target, node.value())));
     }
 
+    /** Returns the nodes whose spools had a cursor on the source in the last status. */
+    public List<NodeId> listReaders() {
+        return Streams.stream(lastStatus.path("spools"))
+                .filter(spool -> spool.path("isReader").asBoolean())
+                .map(spool -> new NodeId(spool.path("node").asText()))
+                .toList();
+    }
+
     private long scoreNode(JsonNode status, Action.Target target, String nodeId) {
         JsonNode node = findById(status.path("nodes"), nodeId).orElse(Json.MAPPER.missingNode());
         return switch (target.kind()) {
@@ -258,7 +267,7 @@ public final class ServiceControl {
                 findById(status.at("/storage/nodes"), nodeId)
                         .map(storage -> storage.path("partitionCount").asLong())
                         .orElse(0L);
-            case ALL, RANDOM, SOURCE_PRIMARY -> 0;
+            case ALL, RANDOM, READERS, SOURCE_PRIMARY -> 0;
         };
     }
 

@@ -131,6 +131,13 @@ public final class ActionExecutor {
         if (action.target().kind() == TargetKind.SOURCE_PRIMARY) {
             return List.of(getSimulator().findPrimary());
         }
+        if (action.target().kind() == TargetKind.READERS) {
+            List<NodeId> readers = getService().listReaders();
+            if (readers.isEmpty()) {
+                throw new ServiceException(BenchError.UNSUPPORTED_ACTION, "The last status shows no reader.");
+            }
+            return readers;
+        }
         List<NodeId> runningNodes =
                 nodes.stream().filter(node -> !faults.isUnderFault(node)).toList();
         List<NodeId> candidates = runningNodes.isEmpty() ? nodes : runningNodes;

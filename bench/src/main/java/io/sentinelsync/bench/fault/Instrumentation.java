@@ -25,6 +25,8 @@ public final class Instrumentation implements AutoCloseable {
 
     private final Path directory;
     private final boolean tracksWrites;
+    private final boolean hasPartitions;
+    private final double sourceMbPerSecond;
     private final Optional<Path> shimLibrary;
     private final Optional<PartitionProxy> proxy;
     private final Map<NodeId, FaultShim> shims = new ConcurrentHashMap<>();
@@ -39,7 +41,9 @@ public final class Instrumentation implements AutoCloseable {
         boolean needsShim =
                 tracksWrites || kinds.contains(ActionKind.SLOW_DISK) || kinds.contains(ActionKind.CLOCK_OFFSET);
         this.shimLibrary = needsShim ? tryCompileShim(directory) : Optional.empty();
-        this.proxy = kinds.contains(ActionKind.PARTITION) ? Optional.of(new PartitionProxy()) : Optional.empty();
+        this.hasPartitions = kinds.contains(ActionKind.PARTITION);
+        this.sourceMbPerSecond = workload.source().connectionMbPerSecond();
+        this.proxy = hasPartitions || sourceMbPerSecond > 0 ? Optional.of(new PartitionProxy()) : Optional.empty();
     }
 
     private static Optional<Path> tryCompileShim(Path directory) {
@@ -66,7 +70,10 @@ public final class Instrumentation implements AutoCloseable {
     }
 
     public void editNodeConfig(int index, ObjectNode config) {
-        proxy.ifPresent(partitionProxy -> partitionProxy.interposeNode(index, config));
+        if (hasPartitions) {
+            getProxy().interposeNode(index, config);
+        }
+        proxy.ifPresent(partitionProxy -> partitionProxy.interposeSource(config, sourceMbPerSecond));
     }
 
     Optional<FaultShim> findShim(NodeId node) {

@@ -26,13 +26,14 @@ import java.util.function.LongSupplier;
 
 /**
  * Relays the traffic among local service nodes, and between them and the source. During a partition it holds bytes back
- * and keeps connections open, which is what TCP makes of dropped packets. Thread-safe.
+ * and keeps connections open, which is what TCP makes of dropped packets. It can also limit the rate of each
+ * connection from the source. Thread-safe.
  */
 final class PartitionProxy implements AutoCloseable {
     private record Flow(NodeId node, Peer peer, Direction direction) {}
 
-    /** Until when each direction of one connection is blocked. */
-    private record Gates(LongSupplier toServer, LongSupplier toClient) {}
+    /** Until when each direction of one connection is blocked, and its rate towards the client, or 0 if unlimited. */
+    private record Gates(LongSupplier toServer, LongSupplier toClient, double toClientMbPerSecond) {}
 
     private final EventLoopGroup eventLoops = Transports.createEventLoops("bench-proxy", 4);
     private final Map<Flow, Long> blockedUntilMicros = new ConcurrentHashMap<>();
@@ -47,13 +48,18 @@ final class PartitionProxy implements AutoCloseable {
         config.withObjectProperty("cluster").put("listen", listen.toString()).put("advertise", advertised.toString());
         startRelay(
                 advertised, listen, callerHost -> createServiceGates(nodesByHost.getOrDefault(callerHost, node), node));
+    }
 
+    /** Relays a node's connections to the source, each of which receives {@code mbPerSecond} at most unless that is 0. */
+    void interposeSource(ObjectNode config, double mbPerSecond) {
+        var node = new NodeId(config.at("/node/id").asText());
         String uri = config.at("/source/uri").asText();
         var sourceGates = new Gates(
                 () -> getBlockEnd(node, Peer.SOURCE, Direction.OUTBOUND),
-                () -> getBlockEnd(node, Peer.SOURCE, Direction.INBOUND));
+                () -> getBlockEnd(node, Peer.SOURCE, Direction.INBOUND),
+                mbPerSecond);
         for (String host : new ConnectionString(uri).getHosts()) {
-            var relay = new Address(advertised.host(), FreePorts.allocatePort());
+            var relay = new Address("127.0.0.1", FreePorts.allocatePort());
             startRelay(relay, Address.parse(host), callerHost -> sourceGates);
             uri = uri.replace(host, relay.toString());
         }
@@ -61,7 +67,7 @@ final class PartitionProxy implements AutoCloseable {
     }
 
     private Gates createServiceGates(NodeId caller, NodeId server) {
-        return new Gates(() -> getServiceBlockEnd(caller, server), () -> getServiceBlockEnd(server, caller));
+        return new Gates(() -> getServiceBlockEnd(caller, server), () -> getServiceBlockEnd(server, caller), 0);
     }
 
     private long getServiceBlockEnd(NodeId sender, NodeId receiver) {
@@ -87,6 +93,9 @@ final class PartitionProxy implements AutoCloseable {
             Gates gates = createGates.apply(((InetSocketAddress) client.remoteAddress()).getHostString());
             var clientGate = new ReadGate(gates.toServer());
             var serverGate = new ReadGate(gates.toClient());
+            if (gates.toClientMbPerSecond() > 0) {
+                serverGate.limitRate(gates.toClientMbPerSecond());
+            }
             clientGate.setStopped(true);
             ChannelFuture connecting = new Bootstrap()
                     .group(client.eventLoop())

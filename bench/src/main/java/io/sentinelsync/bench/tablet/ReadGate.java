@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Stops reading from a socket during a partition, while the link is busy, or on request. */
 public final class ReadGate extends ChannelDuplexHandler {
+    /** A timer that is up to this late does not lower a limited rate. */
+    private static final long TIMER_SLACK_MICROS = 20_000;
+
     private final LongSupplier partitionEndMicros;
     private final Queue<ByteBuf> heldBuffers = new ArrayDeque<>(1);
     private IntConsumer onBytes = byteCount -> {};
@@ -32,6 +35,12 @@ public final class ReadGate extends ChannelDuplexHandler {
 
     void pauseUntil(long timeMicros) {
         pausedUntilMicros = timeMicros;
+    }
+
+    /** Passes at most {@code mbPerSecond} from now on. It replaces the byte listener. */
+    public void limitRate(double mbPerSecond) {
+        setByteListener(byteCount -> pauseUntil(Math.max(pausedUntilMicros, EpochClock.getMicros() - TIMER_SLACK_MICROS)
+                + Math.round(byteCount / mbPerSecond)));
     }
 
     public void setStopped(boolean stopped) {

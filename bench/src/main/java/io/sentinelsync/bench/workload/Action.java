@@ -28,6 +28,7 @@ public record Action(
         RANDOM,
         MOST_CONNECTIONS,
         SENTINEL_WRITER,
+        READERS,
         REPLICATOR_OF,
         STORAGE_OF,
         SOURCE_PRIMARY

@@ -33,8 +33,12 @@ public record Workload(
     /** The resources of a local run. {@code sourceCores} and {@code generatorCores} are 0 if nothing is pinned. */
     public record Budget(int nodes, int coresPerNode, double memoryGibPerNode, int sourceCores, int generatorCores) {}
 
-    /** The simulated source. */
-    public record Source(int nodes, int replicas, SourceBehavior behavior) {}
+    /**
+     * The simulated source.
+     *
+     * @param connectionMbPerSecond what each connection of a service node can receive from it, or 0 if unlimited
+     */
+    public record Source(int nodes, int replicas, SourceBehavior behavior, double connectionMbPerSecond) {}
 
     /** The file's {@code topology}. */
     public record Population(int tablets, int regionCount, List<Double> regionWeights, RandomValue crewSize) {}
