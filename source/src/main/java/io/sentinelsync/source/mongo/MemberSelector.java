@@ -225,8 +225,9 @@ final class MemberSelector {
 
     @GuardedBy("this")
     private List<ServerDescription> omitRefusingMembers(List<ServerDescription> members) {
+        Set<ServerAddress> refusing = refusingMembers;
         return members.stream()
-                .filter(member -> !refusingMembers.contains(member.getAddress()))
+                .filter(member -> !refusing.contains(member.getAddress()))
                 .toList();
     }
 
