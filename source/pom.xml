@@ -31,4 +31,34 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <profile>
+      <!-- Repeats the integration tests on MongoDB 8. bin/test sets the variable. -->
+      <id>mongodb-8</id>
+      <activation>
+        <property><name>env.MONGODB_8_BIN</name></property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>mongodb-8</id>
+                <goals>
+                  <goal>integration-test</goal>
+                  <goal>verify</goal>
+                </goals>
+                <configuration>
+                  <environmentVariables><PATH>${env.MONGODB_8_BIN}:${env.PATH}</PATH></environmentVariables>
+                  <reportNameSuffix>mongodb-8</reportNameSuffix>
+                  <summaryFile>${project.build.directory}/failsafe-reports/failsafe-summary-mongodb-8.xml</summaryFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

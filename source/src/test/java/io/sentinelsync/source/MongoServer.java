@@ -120,8 +120,13 @@ public final class MongoServer implements AutoCloseable {
 
     /** Writes enough to {@code database} that skipping it takes minutes while {@link #setOplogScanSlow} applies. */
     public void writeSlowBacklog(String database) {
+        // MongoDB 8 would log hundreds of inserts as one oplog entry.
+        int batchSize = runAdminCommand("{setParameter: 1, internalInsertMaxBatchSize: 1}")
+                .getNumber("was")
+                .intValue();
         getCollection(database, "backlog")
                 .insertMany(Stream.generate(BsonDocument::new).limit(10_000).toList());
+        runAdminCommand("{setParameter: 1, internalInsertMaxBatchSize: %d}".formatted(batchSize));
     }
 
     /** Makes every scan yield after each entry and wait there for 20 ms, as if the oplog were far longer. */

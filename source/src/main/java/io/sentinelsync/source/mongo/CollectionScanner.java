@@ -7,6 +7,7 @@ import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.Chunk.ScannedDocument;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -23,14 +24,31 @@ import org.bson.BsonType;
 
 /** Reads one collection in key order, with short queries on one server. */
 final class CollectionScanner {
-    /** A scan lasts as long as its largest range. With this many samples, the largest of 128 is about 1.5 times the mean. */
-    private static final int SAMPLES_PER_RANGE = 32;
-
     /** Each key type takes a reply of up to 16 MiB, so a chunk ends early once it holds this much. */
     private static final long MAX_BYTES_BEFORE_NEXT_TYPE = 4 << 20;
 
     /** Lets the read timeout expire before maxTimeMS, because only the former raises the {@link TimeoutLevel}. */
     private static final Duration TIME_LIMIT_MARGIN = Duration.ofMillis(500);
+
+    /** A split runs three queries at most, which together must end before its caller's timeout of 10 s. */
+    private static final Duration MAX_SAMPLING_TIME = Duration.ofSeconds(2);
+
+    private static final BsonDocument ALL_TEXT_KEYS = BsonDocument.parse("{$gte: ''}");
+
+    /** The first matches of a query. {@code isComplete} tells that no other match exists. */
+    private record Page(List<Bytes> documents, boolean isComplete) {
+        /** In a clustered collection, MongoDB 8 also returns the lowest key of the next type, such as the zero ObjectId. */
+        Page omitNextType(BsonDocument keyCondition) {
+            DocumentKey typeEnd = DocumentKey.fromBsonValue(
+                            keyCondition.values().iterator().next())
+                    .getTypeRange()
+                    .end();
+            return !documents.isEmpty()
+                            && parseKey(documents.get(documents.size() - 1)).compareTo(typeEnd) >= 0
+                    ? new Page(documents.subList(0, documents.size() - 1), true)
+                    : this;
+        }
+    }
 
     private final PinnedSession session;
     private final Catalog catalog;
@@ -66,7 +84,13 @@ final class CollectionScanner {
         if (maxRangeCount <= 1) {
             return List.of(KeyRange.ALL);
         }
-        List<DocumentKey> samples = sampleKeys(Math.multiplyExact(maxRangeCount, SAMPLES_PER_RANGE));
+        List<DocumentKey> samples = new KeySampler(session, collection, MAX_SAMPLING_TIME)
+                .sampleIds(maxRangeCount).stream()
+                        .map(DocumentKey::fromBsonValue)
+                        .filter(CollectionScanner::isExpressible)
+                        .sorted()
+                        .distinct()
+                        .toList();
         int rangeCount = Math.min(maxRangeCount, samples.size());
         List<KeyRange> ranges = new ArrayList<>();
         DocumentKey start = DocumentKey.BEFORE_ALL;
@@ -86,14 +110,11 @@ final class CollectionScanner {
         boolean hasCollation = hasCollation();
         List<Bytes> batch = new ArrayList<>();
         for (BsonDocument keyCondition : KeyConditions.createConditions(range)) {
-            var query = new BsonDocument("_id", keyCondition);
-            // Under a collation the source compares strings differently from the rules, so the filter is no superset.
-            if (!hasCollation && !filter.isEmpty()) {
-                query = new BsonDocument("$and", new BsonArray(List.of(query, filter)));
-            }
-            boolean isComplete = readMatches(streamId, query, maxDocumentCount - batch.size(), batch);
-            if (!isComplete || batch.stream().mapToLong(Bytes::length).sum() >= MAX_BYTES_BEFORE_NEXT_TYPE) {
-                List<ScannedDocument> documents = parseDocuments(batch, range, hasCollation);
+            Page page = readPage(streamId, keyCondition, filter, maxDocumentCount - batch.size(), hasCollation)
+                    .omitNextType(keyCondition);
+            batch.addAll(page.documents());
+            if (!page.isComplete() || batch.stream().mapToLong(Bytes::length).sum() >= MAX_BYTES_BEFORE_NEXT_TYPE) {
+                List<ScannedDocument> documents = parseDocuments(batch, range);
                 DocumentKey boundary = documents.get(documents.size() - 1).key().getSuccessor();
                 return new Chunk(
                         sentinel,
@@ -102,25 +123,51 @@ final class CollectionScanner {
                         new KeyRange(boundary, range.end()));
             }
         }
-        return new Chunk(sentinel, parseDocuments(batch, range, hasCollation), range, null);
+        return new Chunk(sentinel, parseDocuments(batch, range), range, null);
     }
 
-    /** Adds the first matches of {@code query} to {@code documents}, and returns whether no other match exists. */
-    private boolean readMatches(StreamId streamId, BsonDocument query, int limit, List<Bytes> documents) {
-        BsonDocument find = createCommand("find")
+    /**
+     * A default collation orders text differently from {@link DocumentKey}, and the {@code _id} index has that order. Two
+     * keys compare alike in both orders unless both contain text, so the index serves a page whose bounds and keys have none.
+     * Any other page asks for the simple collation.
+     */
+    private Page readPage(
+            StreamId streamId, BsonDocument keyCondition, BsonDocument filter, int limit, boolean hasCollation) {
+        var query = new BsonDocument("_id", keyCondition);
+        BsonDocument filtered =
+                filter.isEmpty() ? query : new BsonDocument("$and", new BsonArray(List.of(query, filter)));
+        if (!hasCollation) {
+            return readMatches(createFind(streamId, filtered, limit), limit);
+        }
+        if (keyCondition.equals(ALL_TEXT_KEYS) || !hasTextInId(RawBson.encodeDocument(query))) {
+            // The filter's comparisons of text would use the collation too.
+            Page page = readMatches(createFind(streamId, query, limit), limit);
+            if (page.documents().stream().noneMatch(CollectionScanner::hasTextInId)) {
+                return page;
+            }
+        }
+        return readMatches(
+                createFind(streamId, filtered, limit).append("collation", BsonDocument.parse("{locale: 'simple'}")),
+                limit);
+    }
+
+    private BsonDocument createFind(StreamId streamId, BsonDocument query, int limit) {
+        return createCommand("find")
                 .append("filter", query)
                 .append("sort", new BsonDocument("_id", new BsonInt32(1)))
                 .append("limit", new BsonInt32(limit))
                 .append("batchSize", new BsonInt32(limit))
                 .append("readConcern", SentinelCollection.MAJORITY_READ)
                 .append("comment", new BsonString(streamId.toString()));
+    }
+
+    private Page readMatches(BsonDocument find, int limit) {
         try (var cursor = new ServerCursor(session, session.getDatabase(), find)) {
             List<Bytes> batch = List.of();
             while (batch.isEmpty() && !cursor.isExhausted()) {
                 batch = cursor.readBatch(new BsonDocument());
             }
-            documents.addAll(batch);
-            return cursor.isExhausted() && batch.size() < limit;
+            return new Page(batch, cursor.isExhausted() && batch.size() < limit);
         }
     }
 
@@ -132,32 +179,16 @@ final class CollectionScanner {
                         new BsonInt64(readTimeout.plus(TIME_LIMIT_MARGIN).toMillis()));
     }
 
-    private List<DocumentKey> sampleKeys(int sampleCount) {
-        boolean hasCollation = hasCollation();
-        var pipeline = new BsonArray(List.of(
-                new BsonDocument("$sample", new BsonDocument("size", new BsonInt32(sampleCount))),
-                BsonDocument.parse("{$project: {_id: 1}}")));
-        BsonDocument aggregate = createCommand("aggregate")
-                .append("pipeline", pipeline)
-                .append("cursor", new BsonDocument("batchSize", new BsonInt32(sampleCount)));
-        return ServerCursor.readAll(session, session.getDatabase(), aggregate).stream()
-                .map(document -> parseKey(document, hasCollation))
-                .filter(CollectionScanner::isExpressible)
-                .sorted()
-                .distinct()
-                .toList();
-    }
-
     private boolean hasCollation() {
         return catalog.findEntry(collection).map(Catalog.Entry::hasCollation).orElse(false);
     }
 
     /** A snapshot removes the keys of a range that the scan did not return, so a different order would lose rows. */
-    private List<ScannedDocument> parseDocuments(List<Bytes> batch, KeyRange range, boolean hasCollation) {
+    private List<ScannedDocument> parseDocuments(List<Bytes> batch, KeyRange range) {
         List<ScannedDocument> documents = new ArrayList<>(batch.size());
         DocumentKey previousKey = DocumentKey.BEFORE_ALL;
         for (Bytes document : batch) {
-            DocumentKey key = parseKey(document, hasCollation);
+            DocumentKey key = parseKey(document);
             if (key.compareTo(previousKey) <= 0 || !range.containsKey(key)) {
                 throw createKeyError(
                         key, "the source returned it out of order, after %s in %s".formatted(previousKey, range));
@@ -168,16 +199,12 @@ final class CollectionScanner {
         return documents;
     }
 
-    private DocumentKey parseKey(Bytes document, boolean hasCollation) {
-        BsonScanner id = new BsonScanner(document).seekElement("_id");
-        if (hasCollation && containsText(id)) {
-            throw new SourceException(
-                    SourceError.COLLECTION_UNSUPPORTED,
-                    "The collection %s has a default collation and text in an _id, so it cannot be scanned in key order."
-                            .formatted(collection),
-                    "recreate the collection without a default collation; indexes and queries can still name one.");
-        }
-        return DocumentKey.fromElement(id);
+    private static DocumentKey parseKey(Bytes document) {
+        return DocumentKey.fromElement(new BsonScanner(document).seekElement("_id"));
+    }
+
+    private static boolean hasTextInId(Bytes document) {
+        return containsText(new BsonScanner(document).seekElement("_id"));
     }
 
     private static boolean containsText(BsonScanner element) {

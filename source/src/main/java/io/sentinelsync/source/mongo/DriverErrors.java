@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class DriverErrors {
     static final int TYPE_MISMATCH = 14;
     static final int NAMESPACE_EXISTS = 48;
+    static final int MAX_TIME_EXPIRED = 50;
     static final int DUPLICATE_KEY = 11000;
     private static final int INVALID_OPTIONS = 72;
     private static final int COMMAND_NOT_SUPPORTED = 115;
@@ -45,7 +46,7 @@ final class DriverErrors {
 
     /** Network failures, timeouts and state changes within the source, which say nothing about the command. */
     private static final Set<Integer> TRANSIENT_CODES =
-            Set.of(6, 7, 50, 89, 91, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436);
+            Set.of(6, 7, MAX_TIME_EXPIRED, 89, 91, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436);
 
     private static final int MAX_DETAIL_LENGTH = 600;
 
@@ -135,7 +136,7 @@ final class DriverErrors {
     }
 
     static boolean hasServerCode(SourceException error, int code) {
-        return error.getCause() instanceof MongoCommandException cause && cause.getErrorCode() == code;
+        return error.getCause() instanceof MongoException cause && cause.getCode() == code;
     }
 
     /** Returns whether a server rejected the command for a reason that a retry would not remove. */

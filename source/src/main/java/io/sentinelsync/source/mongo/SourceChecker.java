@@ -5,6 +5,7 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.Finding.Severity;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceException;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
+import org.bson.BsonString;
 
 /** Checks the requirements on the source by running the commands that replication needs. */
 final class SourceChecker {
@@ -86,6 +88,7 @@ final class SourceChecker {
         if (findings.size() == findingCount) {
             addSuccess("post-images", "All %d selected collections have post-images.".formatted(entries.size()));
         }
+        entries.stream().filter(Catalog.Entry::hasCollation).forEach(this::checkCollatedKeys);
         for (String name : filter.names()) {
             if (entries.stream().noneMatch(entry -> entry.name().equals(name))) {
                 findings.add(new Finding(
@@ -94,6 +97,29 @@ final class SourceChecker {
                         "The collection %s.%s does not exist.".formatted(session.getDatabase(), name),
                         "check its spelling in the sync rules. It is replicated once the application creates it."));
             }
+        }
+    }
+
+    /** Warns about text keys unless an index has them in the order of a scan. */
+    private void checkCollatedKeys(Catalog.Entry entry) {
+        var name = new BsonString(entry.name());
+        BsonDocument find = new BsonDocument("find", name);
+        find.putAll(BsonDocument.parse("{filter: {$or: [{_id: {$gte: ''}}, {_id: {$gte: {}}}]}, limit: 1}"));
+        boolean hasIndex =
+                ServerCursor.readAll(session, session.getDatabase(), new BsonDocument("listIndexes", name)).stream()
+                        .map(RawBson::wrapDocument)
+                        .anyMatch(
+                                index -> index.getDocument("key").getFirstKey().equals("_id")
+                                        && !index.containsKey("collation")
+                                        && !index.containsKey("clustered"));
+        if (!hasIndex
+                && !ServerCursor.readAll(session, session.getDatabase(), find).isEmpty()) {
+            findings.add(new Finding(
+                    "collections",
+                    Severity.WARNING,
+                    "The collection %s has a default collation, so each page of a snapshot reads the whole collection if its _id values contain text."
+                            .formatted(entry.name()),
+                    "on that collection, run createIndex({_id: 1, _unused: 1}, {collation: {locale: 'simple'}})."));
         }
     }
 

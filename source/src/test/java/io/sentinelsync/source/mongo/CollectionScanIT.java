@@ -17,11 +17,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.bson.BsonArray;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonObjectId;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.bson.types.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,16 +103,90 @@ class CollectionScanIT extends MongoSourceFixture {
         assertThat(source.listCollections(FILTER).collections()).hasSize(1).isNotEqualTo(before);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,1", "1,1000", "7,3"})
+    void scansTextKeysOfCollatedCollectionInBinaryOrder(int rangeCount, int chunkSize) {
+        runCommand("{create: 'orders', collation: {locale: 'en', strength: 2, numericOrdering: true}}");
+        List<BsonValue> ids = BsonArray.parse("""
+                [1, 2, '', '10', '9', 'B', 'Z', 'a', 'c', 'é', {k: 1}, {k: 2}, {k: 2, t: 'B'}, {k: 2, t: 'a'}, {k: 3},
+                 {k: 'B'}, {k: 'a'}, {$oid: '0123456789abcdef01234567'}]
+                """);
+        server.getCollection(database, "orders")
+                .insertMany(ids.stream()
+                        .map(id -> new BsonDocument("_id", id).append("status", new BsonString("DONE")))
+                        .toList());
+
+        assertThat(scanKeys(rangeCount, chunkSize, "{status: {$not: {$eq: 'done'}}}"))
+                .isEqualTo(ids.stream().map(DocumentKey::fromBsonValue).toList());
+    }
+
     @Test
-    void scansCollatedCollectionWithoutFilterButRefusesTextKeys() {
+    void scansCollatedTextKeysThroughIndexThatCheckRecommends() {
         runCommand("{create: 'orders', collation: {locale: 'en', strength: 2}}");
-        MongoCollection<BsonDocument> orders = server.getCollection(database, "orders");
-        orders.insertOne(BsonDocument.parse("{_id: 1, status: 'DONE'}"));
+        insertIds(1000, index -> new BsonString("key" + index));
+        assertThat(source.checkSource(FILTER))
+                .anyMatch(finding -> finding.remedy().contains("createIndex({_id: 1, _unused: 1}"));
 
-        assertThat(scanKeys(2, 10, "{status: {$not: {$eq: 'done'}}}")).containsExactly(createKey(1));
+        runCommand("""
+                {createIndexes: 'orders', indexes: [{name: 'scan', key: {_id: 1, _unused: 1}, collation: {locale: 'simple'}}]}
+                """);
+        assertThat(source.checkSource(FILTER))
+                .noneMatch(finding -> finding.remedy().contains("createIndex"));
+        runCommand("{profile: 2}");
 
-        orders.insertOne(BsonDocument.parse("{_id: {code: 'a'}}"));
-        assertFailsWith(SourceError.COLLECTION_UNSUPPORTED, "collation", () -> scanKeys(1, 10, "{}"));
+        assertThat(scanKeys(1, 100, "{}")).hasSize(1000);
+        assertThat(server.getCollection(database, "system.profile")
+                        .find(BsonDocument.parse("{'command.find': 'orders'}")))
+                .isNotEmpty()
+                .allMatch(query -> query.getNumber("docsExamined").intValue() <= 101);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "1,1000", "1000,2"})
+    void scansEveryIdTypeOfClusteredCollection(int rangeCount, int chunkSize) {
+        runCommand("{create: 'orders', clusteredIndex: {key: {_id: 1}, unique: true}}");
+        List<BsonValue> ids = new ArrayList<>(BsonSamples.createAscendingIds());
+        ids.add(new BsonObjectId(new ObjectId(new byte[12])));
+        List<DocumentKey> keys =
+                ids.stream().map(DocumentKey::fromBsonValue).sorted().distinct().toList();
+        insertIds(keys.size(), index -> keys.get(index).toBsonValue());
+
+        assertThat(scanKeys(rangeCount, chunkSize, "{}")).isEqualTo(keys);
+    }
+
+    /** 28799 is the error of a random cursor that keeps returning the same documents, and 50 that of maxTimeMS. */
+    @ParameterizedTest
+    @CsvSource({"number, 28799", "objectId, 50", "text, 28799", "uuid, 50"})
+    void splitsEvenlyWhenSampleFails(String idType, int errorCode) {
+        var random = new Random(1);
+        insertIds(2000, index -> switch (idType) {
+            case "number" -> new BsonInt32(5000 + index);
+            case "objectId" -> new BsonObjectId(new ObjectId("%08x%016x".formatted(1_700_000_000 + index, index)));
+            case "text" -> new BsonString("order-" + (char) ('a' + index % 26) + index);
+            default -> new BsonBinary(new UUID(random.nextLong(), index));
+        });
+        injectFailure("aggregate", 1000, "errorCode: " + errorCode);
+
+        assertThat(source.splitKeyRanges("orders", 4))
+                .hasSize(4)
+                .allSatisfy(range -> assertThat(source.readChunk(STREAM, "orders", range, new BsonDocument(), 2000)
+                                .documents())
+                        .hasSizeBetween(400, 600));
+        assertThat(scanKeys(4, 1000, "{}")).hasSize(2000);
+    }
+
+    @Test
+    void splitsWhenSampleOutlastsItsTimeLimit() {
+        insertIds(2000, BsonInt32::new);
+        server.runAdminCommand("{configureFailPoint: 'maxTimeAlwaysTimeOut', mode: 'alwaysOn'}");
+        try {
+            assertThat(source.splitKeyRanges("orders", 4)).containsExactly(KeyRange.ALL);
+        } finally {
+            server.runAdminCommand("{configureFailPoint: 'maxTimeAlwaysTimeOut', mode: 'off'}");
+        }
+
+        injectFailure("aggregate", 1, "blockConnection: true, blockTimeMS: 3000");
+        assertThat(source.splitKeyRanges("orders", 4)).hasSize(4);
     }
 
     @Test
@@ -133,6 +213,13 @@ class CollectionScanIT extends MongoSourceFixture {
         }
         assertThat(coveredEnd).isEqualTo(DocumentKey.AFTER_ALL);
         return keys;
+    }
+
+    private void insertIds(int count, IntFunction<BsonValue> createId) {
+        server.getCollection(database, "orders")
+                .insertMany(IntStream.range(0, count)
+                        .mapToObj(index -> new BsonDocument("_id", createId.apply(index)))
+                        .toList());
     }
 
     private void runCommand(String json) {
