@@ -76,7 +76,7 @@ function describeStream({ snapshot, migration, percent, reason }) {
     ? `${formatBytes(snapshot.scannedBytes)} scanned${remaining === null ? '' : `, ${formatDuration(remaining)} left`}`
     : migration.description;
   const bar = createElement('progress', [], { value: snapshot?.fraction ?? percent / 100 });
-  return createElement('span', [bar, `${activity}. ${reason}`]);
+  return createElement('span', [bar, `${activity}. ${reason} ${migration?.nextStep ?? ''}`]);
 }
 
 /** @param {ApiObject} condition */

@@ -20,6 +20,7 @@ final class ClusterCommand {
     @Command(name = "down", description = "Stops all processes and keeps their data.")
     void stopCluster(@Option(names = "--directory", paramLabel = "DIR", required = true) Path directory) {
         LocalCluster.open(directory).close();
+        System.out.printf("Stopped the cluster in %s.%n", directory);
     }
 
     @Command(
@@ -45,6 +46,8 @@ final class ClusterCommand {
         cluster.startNode(new NodeId(nodeId));
         if (!cluster.waitUntilJoined(List.of(new NodeId(nodeId)), Duration.ofSeconds(15))) {
             System.out.printf("%s is running and waits for a majority of the cluster.%n", nodeId);
+        } else {
+            System.out.printf("Started %s.%n", nodeId);
         }
     }
 }

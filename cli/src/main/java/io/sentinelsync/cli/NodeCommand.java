@@ -86,6 +86,7 @@ final class NodeCommand implements Callable<Integer> {
             @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
             throws IOException {
         admin.createClient().sendRequest("POST", AdminClient.formatPath("nodes", nodeId, "drain"), null);
+        System.out.printf("Draining %s. `node activate --node %s` returns it to service.%n", nodeId, nodeId);
     }
 
     @Command(name = "activate", description = "Returns a drained node to service.")
@@ -93,6 +94,7 @@ final class NodeCommand implements Callable<Integer> {
             @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
             throws IOException {
         admin.createClient().sendRequest("POST", AdminClient.formatPath("nodes", nodeId, "activate"), null);
+        System.out.printf("Returned %s to service.%n", nodeId);
     }
 
     @Command(

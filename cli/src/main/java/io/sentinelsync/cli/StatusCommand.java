@@ -36,6 +36,7 @@ public final class StatusCommand implements Callable<Integer> {
         }
         System.out.println(formatHealth(status));
         System.out.println(formatStreams(status.path("streams")));
+        System.out.print(formatNextSteps(status.path("streams")));
         System.out.println(formatNodes(status.path("nodes")));
         if (!status.path("spools").isEmpty()) {
             System.out.println(formatSpools(status.path("spools")));
@@ -132,6 +133,16 @@ public final class StatusCommand implements Callable<Integer> {
                     formatProgress(stream));
         }
         return table;
+    }
+
+    private static String formatNextSteps(JsonNode streams) {
+        return streams.valueStream()
+                .filter(stream -> stream.path("migration").hasNonNull("nextStep"))
+                .map(stream -> "Next for rule set %s: %s%n%n"
+                        .formatted(
+                                stream.path("ruleSet").asText(),
+                                stream.at("/migration/nextStep").asText()))
+                .collect(Collectors.joining());
     }
 
     private static TextTable formatNodes(JsonNode nodes) {

@@ -12,7 +12,6 @@ final class StreamCommand {
                     "Scans the source again. Tablets keep the last checkpoint, then download only the differences.")
     void requestResnapshot(@Mixin StreamOptions stream) throws IOException {
         stream.sendCommand("resnapshot");
-        System.out.println("Requested a re-snapshot. `status` shows its progress.");
     }
 
     @Command(
@@ -20,12 +19,10 @@ final class StreamCommand {
             description = "Stops applying changes. Clients keep the last checkpoint, and the spools keep the position.")
     void pauseStream(@Mixin StreamOptions stream) throws IOException {
         stream.sendCommand("pause");
-        System.out.println("Paused the stream. `status` shows how long it can wait.");
     }
 
     @Command(name = "resume", description = "Continues a paused stream from its position.")
     void resumeStream(@Mixin StreamOptions stream) throws IOException {
         stream.sendCommand("resume");
-        System.out.println("Resumed the stream.");
     }
 }

@@ -2,6 +2,7 @@ package io.sentinelsync.cli;
 
 import io.sentinelsync.bench.cluster.AdminClient;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -12,19 +13,26 @@ final class StreamOptions {
 
     @Parameters(
             paramLabel = "STREAM",
-            defaultValue = "default",
-            description = "A stream ID, or a rule set's name for its active stream.")
-    private String stream;
+            arity = "0..1",
+            description =
+                    "A stream ID, or a rule set's name for its active stream. Required with several rule sets; otherwise `default`.")
+    private @Nullable String stream;
 
     AdminClient createClient() throws IOException {
         return admin.createClient();
     }
 
-    String formatPath(String command) {
-        return AdminClient.formatPath("streams", stream, command);
+    String formatPath(AdminClient client, String command) {
+        return AdminClient.formatPath(
+                "streams", RuleSetNames.resolveName(client, stream, "a stream ID or a rule set's name"), command);
     }
 
+    /** Sends {@code command} and prints what it changed. */
     void sendCommand(String command) throws IOException {
-        createClient().sendRequest("POST", formatPath(command), null);
+        AdminClient client = createClient();
+        String path = formatPath(client, command);
+        // A node of an earlier release sends no message.
+        System.out.println(
+                client.sendRequest("POST", path, null).path("message").asText("Applied " + path + "."));
     }
 }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Formats rows in left-aligned columns. */
-final class TextTable {
+public final class TextTable {
     private final List<List<String>> rows = new ArrayList<>();
 
     TextTable(String... headers) {
@@ -20,7 +20,7 @@ final class TextTable {
     }
 
     /** Replaces control characters, so that a client's text cannot add lines or terminal commands to the output. */
-    static String escapeControls(String text) {
+    public static String escapeControls(String text) {
         return CharMatcher.javaIsoControl().replaceFrom(text, ' ');
     }
 

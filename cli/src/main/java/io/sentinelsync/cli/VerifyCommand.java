@@ -30,7 +30,7 @@ final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         AdminClient client = stream.createClient().selectLiveNode();
         VerificationReport report = Json.MAPPER.treeToValue(
-                client.sendRequest("POST", stream.formatPath("verify"), Map.of("replicasOnly", replicasOnly)),
+                client.sendRequest("POST", stream.formatPath(client, "verify"), Map.of("replicasOnly", replicasOnly)),
                 VerificationReport.class);
         while (report.state() == VerificationReport.State.RUNNING) {
             Thread.sleep(POLL_MILLIS);

@@ -29,7 +29,12 @@ class SetupIT extends ExampleClusterFixture {
     void separatesRuleSetsOfOneAudienceByClaimAndDescribesEveryMetric() throws Exception {
         String deploy =
                 "rules deploy " + Files.writeString(directory.resolve("rules.yaml"), FieldOpsExample.readRules());
-        runOnCluster(deploy + " --audience default --audience mobile --required-claim app_metadata.region=south");
+        // The connected tablet's token lacks the claim.
+        assertThat(CommandResult.runFailingCommand(deploy
+                        + " --audience default --audience mobile --required-claim app_metadata.region=south --directory "
+                        + directory))
+                .contains("DEPLOYMENT_HELD");
+        runOnCluster("rules migrate confirm");
         runOnCluster(deploy + " --rule-set north --audience default --required-claim app_metadata.region=north");
         // A deployment that names no policy keeps the current one.
         cluster.getAdmin().deployRules("default", FieldOpsExample.readRules());

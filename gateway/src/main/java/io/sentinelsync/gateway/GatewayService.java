@@ -36,6 +36,7 @@ import io.sentinelsync.gateway.transport.TransportContext;
 import io.sentinelsync.gateway.transport.TransportMetrics;
 import io.sentinelsync.gateway.transport.UploadBudget;
 import io.sentinelsync.gateway.transport.UserHistory;
+import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.storage.BucketReader;
 import java.net.InetSocketAddress;
@@ -214,6 +215,12 @@ public final class GatewayService implements AutoCloseable {
             result = result.thenCombine(hub.inspectUser(cluster.getNodeId(), userKey), UserInspection::addConnections);
         }
         return result;
+    }
+
+    /** Returns the claims, parameters and subscriptions of up to {@code maxCount} sync streams of {@code ruleSet}. */
+    public CompletableFuture<List<RequestContext>> sampleUsers(String ruleSet, int maxCount) {
+        RuleSetHub hub = hubs.get(ruleSet);
+        return hub == null ? CompletableFuture.completedFuture(List.of()) : hub.sampleUsers(maxCount);
     }
 
     @Override

@@ -44,10 +44,10 @@ final class LeaderTerm implements AutoCloseable {
     private static final long RECOVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(10_000);
 
     private final long startNanos = System.nanoTime();
-    private static final Reason PAUSE = Reason.of(ReplicatorError.STREAM_PAUSED, """
+    private static final String PAUSE_MESSAGE = """
             An operator has paused the stream, so clients stay at the last checkpoint. It keeps its position while the \
-            spools have room. Remedy: run `stream resume`.\
-            """);
+            spools have room. Remedy: run `stream resume %s`.\
+            """;
 
     private final ReplicatorContext context;
     private final ClusterContext cluster;
@@ -190,7 +190,9 @@ final class LeaderTerm implements AutoCloseable {
             protocol.setSuspension(context.sentinel()
                     .findRefusal()
                     .map(Reason::fromFailure)
-                    .orElseGet(() -> isPaused ? PAUSE : checkDiskQuota()));
+                    .orElseGet(() -> isPaused
+                            ? Reason.of(ReplicatorError.STREAM_PAUSED, PAUSE_MESSAGE.formatted(stream.id()))
+                            : checkDiskQuota()));
             // Keep reading once a seal is requested. Sealing can wait for a scan, so a pause for storage that has
             // lost every copy would never end.
             protocol.setScansPaused(areScansPaused && !isSealRequested);

@@ -31,6 +31,11 @@ public interface SyncRules {
         return RulesCompiler.compileRules(text, fileName, database);
     }
 
+    /** Returns the part of a bucket's name that precedes its parameters. */
+    static String getBucketPrefix(String bucket) {
+        return bucket.substring(0, bucket.indexOf('['));
+    }
+
     List<Diagnostic> getWarnings();
 
     /** Returns a hash of the compiled rules. Comments, layout and the case of keywords do not affect it. */
@@ -47,6 +52,9 @@ public interface SyncRules {
 
     /** Returns whether the rules name {@code table}, exactly or by a wildcard. */
     boolean namesTable(OutputTable table);
+
+    /** Returns whether a query of the rules can put rows of the client table {@code table} into {@code bucket}. */
+    boolean mayContainTable(String bucket, String table);
 
     boolean readsCollection(String collection);
 

@@ -22,6 +22,8 @@ import io.sentinelsync.server.config.NodeConfig;
 import io.sentinelsync.server.migration.CheckpointFloors;
 import io.sentinelsync.server.migration.MigrationController;
 import io.sentinelsync.server.migration.RuleSets;
+import io.sentinelsync.server.migration.StreamComparison;
+import io.sentinelsync.server.migration.UserSampler;
 import io.sentinelsync.server.status.HealthMonitor;
 import io.sentinelsync.server.status.NodeMetrics;
 import io.sentinelsync.server.status.NodeProfile;
@@ -104,11 +106,17 @@ public final class ServiceNode implements AutoCloseable {
                     config.replicator()));
         }
         addService(PartitionController.start(cluster, feeds, config.storage()));
-        addService(new MigrationController(cluster, feeds, source));
+        var buckets = new StorageClient(cluster);
+        addService(new MigrationController(
+                cluster,
+                feeds,
+                source,
+                new StreamComparison(cluster, feeds, buckets, config.source().database())));
         GatewayService gateway = config.gateway() == null
                 ? null
-                : addService(
-                        GatewayService.start(cluster, feeds, new StorageClient(cluster), sentinel, config.gateway()));
+                : addService(GatewayService.start(cluster, feeds, buckets, sentinel, config.gateway()));
+        var userSampler = new UserSampler(cluster);
+        userSampler.registerGateway(gateway);
         NodeReporter reporter =
                 addService(new NodeReporter(cluster, NodeProfile.fromConfig(config), gateway, sentinel));
         if (gateway != null) {
@@ -133,6 +141,7 @@ public final class ServiceNode implements AutoCloseable {
                 new RuleSets(
                         cluster.getMetadata(),
                         cluster.getEventLog(),
+                        userSampler::sampleUsers,
                         config.source().database()),
                 status,
                 sentinel,

@@ -208,9 +208,16 @@ public final class ServiceControl {
                     .map(remaining -> remaining.getSpec().replaces() == stopped.getIndex() ? "finish" : "abort")
                     .findFirst();
             retryCommand(() -> migrationAction.ifPresentOrElse(
-                    action -> admin.controlMigration(ruleSet, Map.of("action", action)),
-                    () -> admin.deleteRuleSet(ruleSet)));
+                    action -> endMigration(ruleSet, action), () -> admin.deleteRuleSet(ruleSet)));
         }
+    }
+
+    private void endMigration(String ruleSet, String action) {
+        if (action.equals("finish")) {
+            // A cutover can have moved all users back, after which the service refuses a `finish` alone.
+            admin.controlMigration(ruleSet, Map.of("action", "set", "percent", 100));
+        }
+        admin.controlMigration(ruleSet, Map.of("action", action));
     }
 
     public void expireHistory() throws InterruptedException {

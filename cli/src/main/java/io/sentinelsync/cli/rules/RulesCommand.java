@@ -1,7 +1,11 @@
 package io.sentinelsync.cli.rules;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.bench.cluster.AdminClient;
 import io.sentinelsync.cli.AdminOptions;
+import io.sentinelsync.cli.RuleSetNames;
+import io.sentinelsync.cli.TextTable;
+import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.migration.MigrationCommand;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,21 +25,24 @@ import picocli.CommandLine.Parameters;
             RulesDeployCommand.class,
         })
 public final class RulesCommand {
+    static final String RULE_SET_DESCRIPTION = "Required if the cluster has several rule sets; otherwise `default`.";
+
     @Command(name = "migrate", description = "Controls a migration that is in progress.")
-    void controlMigration(
+    int controlMigration(
             @Mixin AdminOptions admin,
             @Parameters(
                             paramLabel = "ACTION",
                             description = {
-                                "confirm: accept the loss of rows for which the deployment is held",
+                                "confirm: accept the loss of rows or of users for which the deployment is held",
                                 "set: move users until --percent use the new version",
                                 "pause, resume: stop or continue moving users",
                                 "rollback: move all users back and keep the new version",
-                                "abort: move all users back and delete the new version",
-                                "finish: move all users and retire the old version"
+                                "abort: move all users back, delete the new version, and undo a change of audience or required claim",
+                                "finish: move all users and retire the old version; refused after a rollback"
                             })
                     String action,
-            @Option(names = "--rule-set", paramLabel = "NAME", defaultValue = "default") String ruleSet,
+            @Option(names = "--rule-set", paramLabel = "NAME", description = RULE_SET_DESCRIPTION) @Nullable
+                    String ruleSet,
             @Option(names = "--percent", paramLabel = "P", description = "The share of users for `set`.") @Nullable
                     Double percent,
             @Option(
@@ -45,11 +52,15 @@ public final class RulesCommand {
                     @Nullable
                     Duration migrationTime)
             throws IOException {
-        admin.createClient()
-                .sendRequest(
-                        "POST",
-                        AdminClient.formatPath("rule-sets", ruleSet, "migration"),
-                        new MigrationCommand(action, percent, convertToSeconds(migrationTime)));
+        AdminClient client = admin.createClient();
+        String name = resolveRuleSet(client, ruleSet);
+        JsonNode result = client.sendRequest(
+                "POST",
+                AdminClient.formatPath("rule-sets", name, "migration"),
+                new MigrationCommand(action, percent, convertToSeconds(migrationTime)));
+        // A node of an earlier release sends no message.
+        System.out.println(result.path("message").asText("Rule set %s: Applied %s.".formatted(name, action)));
+        return printOutcome(result);
     }
 
     @Command(name = "delete", description = "Deletes a rule set and frees its storage. Its tablets can no longer sync.")
@@ -58,6 +69,24 @@ public final class RulesCommand {
             @Option(names = "--rule-set", paramLabel = "NAME", required = true) String ruleSet)
             throws IOException {
         admin.createClient().deleteRuleSet(ruleSet);
+        System.out.printf("Deleted the rule set %s and its streams.%n", ruleSet);
+    }
+
+    static String resolveRuleSet(AdminClient client, @Nullable String ruleSet) {
+        return RuleSetNames.resolveName(client, ruleSet, "--rule-set NAME");
+    }
+
+    /** Prints the hold or else the next step in {@code result}, a response or a migration's status, and returns the exit status. */
+    static int printOutcome(JsonNode result) {
+        if (result.hasNonNull("holdReason")) {
+            System.err.println(ServerError.DEPLOYMENT_HELD + ": "
+                    + TextTable.escapeControls(result.path("holdReason").asText()));
+            return 1;
+        }
+        if (result.hasNonNull("nextStep")) {
+            System.out.println("Next: " + result.path("nextStep").asText());
+        }
+        return 0;
     }
 
     static @Nullable Double convertToSeconds(@Nullable Duration duration) {

@@ -6,7 +6,6 @@ import io.sentinelsync.cli.AdminOptions;
 import io.sentinelsync.cli.InputFiles;
 import io.sentinelsync.cli.StatusCommand;
 import io.sentinelsync.core.Json;
-import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.migration.RuleSets;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,8 +35,11 @@ final class RulesDeployCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The sync rules.")
     private Path file;
 
-    @Option(names = "--rule-set", paramLabel = "NAME", description = "The rule set to create or update.")
-    private String ruleSet = "default";
+    @Option(
+            names = "--rule-set",
+            paramLabel = "NAME",
+            description = "The rule set to create or update. " + RulesCommand.RULE_SET_DESCRIPTION)
+    private @Nullable String ruleSet;
 
     @Option(
             names = "--audience",
@@ -53,7 +55,9 @@ final class RulesDeployCommand implements Callable<Integer> {
     @Option(names = "--manual", description = "Moves no tablet until `rules migrate` says so.")
     private boolean isManual;
 
-    @Option(names = "--accept-row-loss", description = "Proceeds even if a table loses most of its rows.")
+    @Option(
+            names = "--accept-row-loss",
+            description = "Proceeds even if a table, or the sampled users, would lose most rows.")
     private boolean acceptsRowLoss;
 
     @Option(
@@ -83,16 +87,24 @@ final class RulesDeployCommand implements Callable<Integer> {
                 acceptsRowLoss,
                 RulesCommand.convertToSeconds(migrationTime),
                 RulesCommand.convertToSeconds(retireDelay));
-        JsonNode result = client.sendRequest("PUT", AdminClient.formatPath("rule-sets", ruleSet), request);
+        String name = RulesCommand.resolveRuleSet(client, ruleSet);
+        JsonNode result = client.sendRequest("PUT", AdminClient.formatPath("rule-sets", name), request);
         result.path("warnings").forEach(warning -> System.err.println("warning: " + warning.asText()));
         boolean isChanged = result.path("changed").asBoolean();
         System.out.printf(
                 "%s: rule set %s, version %s, stream %s%n",
-                isChanged ? "Deployed" : "Unchanged",
-                ruleSet,
+                result.hasNonNull("holdReason") ? "Held" : isChanged ? "Deployed" : "Unchanged",
+                name,
                 result.path("version"),
                 result.path("streamId").asText());
-        return isChanged && !returnsAtOnce ? printProgress(client, result.path("streamId")) : 0;
+        if (isChanged && result.hasNonNull("message")) {
+            System.out.println(result.path("message").asText());
+        }
+        int exitStatus = RulesCommand.printOutcome(result);
+        // A node of an earlier release does not send streamCreated.
+        return exitStatus == 0 && result.path("streamCreated").asBoolean(isChanged) && !returnsAtOnce
+                ? printProgress(client, result.path("streamId"))
+                : exitStatus;
     }
 
     /** Follows the stream until it serves its target share of users. Interrupting this does not affect the migration. */
@@ -110,9 +122,7 @@ final class RulesDeployCommand implements Callable<Integer> {
             }
             JsonNode stream = found.orElseGet(Json.MAPPER::createObjectNode);
             if (stream.path("migration").hasNonNull("holdReason")) {
-                System.err.println(ServerError.DEPLOYMENT_HELD + ": "
-                        + stream.at("/migration/holdReason").asText());
-                return 1;
+                return RulesCommand.printOutcome(stream.path("migration"));
             }
             String state = stream.path("state").asText("waiting for the previous migration");
             String line = state + " "

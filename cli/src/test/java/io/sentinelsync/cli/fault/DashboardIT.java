@@ -108,6 +108,7 @@ class DashboardIT extends DashboardFixture {
 
             cluster.getAdmin().controlMigration(RULE_SET, Map.of("action", "set", "percent", 40));
             checkProgress("Waiting for the operator at 40% of users");
+            checkProgress("`rules migrate finish --rule-set %s` moves all".formatted(RULE_SET));
 
             cluster.getAdmin().controlMigration(RULE_SET, Map.of("action", "rollback"));
             checkProgress("Rolled back");

@@ -52,6 +52,10 @@ public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim
         return needsLevel2() ? new StoredPolicy(audiences, requiredClaim) : audiences.get(0);
     }
 
+    public String formatSettings() {
+        return "audiences=" + audiences + (requiredClaim == null ? "" : " and requiredClaim=\"" + requiredClaim + "\"");
+    }
+
     public boolean acceptsAudience(List<String> tokenAudiences) {
         return !Collections.disjoint(audiences, tokenAudiences);
     }

@@ -48,6 +48,10 @@ final class BucketSelection {
         reportedPositions = request.positions();
     }
 
+    RequestContext getContext() {
+        return context;
+    }
+
     List<BucketState> getLookups() {
         return lookups;
     }

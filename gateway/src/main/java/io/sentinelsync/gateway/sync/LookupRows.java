@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a lookup bucket, or changes to them: a removed row stays as a tombstone until {@link #mergeOlder}. */
-final class LookupRows {
+public final class LookupRows {
     static final int MAX_ROW_COUNT = 100_000;
     private static final int PAGE_BYTES = 1 << 20;
 
@@ -31,7 +31,7 @@ final class LookupRows {
     }
 
     /** Reads each of {@code buckets} at {@code point}. The read of a bucket stops once it exceeds MAX_ROW_COUNT. */
-    static CompletableFuture<Map<String, LookupRows>> readBuckets(
+    public static CompletableFuture<Map<String, LookupRows>> readBuckets(
             BucketReader storage, ReadPoint point, List<String> buckets) {
         Map<String, LookupRows> result = Maps.toMap(buckets, bucket -> new LookupRows(true));
         return readRanges(
@@ -102,7 +102,7 @@ final class LookupRows {
         isComplete = true;
     }
 
-    List<Bytes> getData(String bucket) {
+    public List<Bytes> getData(String bucket) {
         if (exceedsLimit()) {
             throw GatewayError.BUCKET_RESOLUTION_FAILED.createException(
                     "The lookup %s has more than %d rows. Remedy: narrow its subquery."

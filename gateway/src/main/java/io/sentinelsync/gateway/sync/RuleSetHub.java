@@ -12,6 +12,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.protocol.StreamRequest;
+import io.sentinelsync.rules.RequestContext;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -153,6 +154,20 @@ public final class RuleSetHub {
                                     .toList(),
                             requests.inspectUser(userKey, nowNanos));
                 },
+                scheduler);
+    }
+
+    /**
+     * Returns the requests of up to {@code maxCount} sessions. They are in the order of a hash of the user ID, so the time
+     * of a connect does not bias the sample. Large requests are omitted, which bounds the size of the result.
+     */
+    public CompletableFuture<List<RequestContext>> sampleUsers(int maxCount) {
+        return CompletableFuture.supplyAsync(
+                () -> sessionsByUser.values().stream()
+                        .filter(session -> session.getWeight() == 1)
+                        .limit(maxCount)
+                        .map(Session::getRequestContext)
+                        .toList(),
                 scheduler);
     }
 

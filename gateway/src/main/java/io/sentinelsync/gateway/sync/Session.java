@@ -9,6 +9,7 @@ import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
+import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.RulesError;
 import java.util.List;
 import java.util.Locale;
@@ -79,6 +80,10 @@ public final class Session {
 
     RuleSetHub getHub() {
         return hub;
+    }
+
+    RequestContext getRequestContext() {
+        return selection.getContext();
     }
 
     int getWeight() {

@@ -89,6 +89,13 @@ public final class CompiledRules implements SyncRules {
     }
 
     @Override
+    public boolean mayContainTable(String bucket, String table) {
+        return plan.sources().stream()
+                .anyMatch(source -> bucket.startsWith(source.prefix() + "[")
+                        && source.query().getTablePattern().matchesCollection(table));
+    }
+
+    @Override
     public boolean readsCollection(String collection) {
         return findEvaluator(collection) != null;
     }

@@ -13,7 +13,6 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.service.SentinelService;
@@ -32,6 +31,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The routes of the admin port, which docs/admin-api.md describes. */
 public final class AdminRoutes {
@@ -83,7 +83,7 @@ public final class AdminRoutes {
                     .sum();
             return ruleSets.deployRules(name, request.decodeBody(RuleSets.DeployRequest.class), connectionCount);
         });
-        router.addCommand(
+        router.addRoute(
                 "POST /admin/rule-sets/:name/migration",
                 request -> ruleSets.controlMigration(
                         request.getParameter("name"), request.decodeBody(MigrationCommand.class)));
@@ -95,24 +95,44 @@ public final class AdminRoutes {
 
     public void addStreamRoutes(ClusterContext cluster, StorageAdmin storage) {
         router.addRoute("GET /admin/streams/:stream", request -> getStream(cluster, request));
-        router.addCommand(
-                "POST /admin/streams/:stream/resnapshot",
-                request -> new ReplicatorClient(cluster)
-                        .requestResnapshot(getStream(cluster, request).id())
-                        .join());
-        router.addCommand("POST /admin/streams/:stream/pause", request -> setPaused(cluster, request, true));
-        router.addCommand("POST /admin/streams/:stream/resume", request -> setPaused(cluster, request, false));
+        router.addRoute("POST /admin/streams/:stream/resnapshot", request -> {
+            StreamRecord stream = getStream(cluster, request);
+            new ReplicatorClient(cluster).requestResnapshot(stream.id()).join();
+            return describeResult(stream, "Requested a re-snapshot. `status` shows its progress.");
+        });
+        router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(cluster, request, true));
+        router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(cluster, request, false));
         router.addCommand(
                 "POST /admin/streams/:stream/expire-history",
                 request ->
                         storage.expireHistory(getStream(cluster, request).id()).join());
     }
 
-    private static void setPaused(ClusterContext cluster, AdminRequest request, boolean shouldPause) {
-        StreamId streamId = getStream(cluster, request).id();
+    private static Map<String, String> setPaused(ClusterContext cluster, AdminRequest request, boolean shouldPause) {
+        StreamRecord stream = getStream(cluster, request);
+        var wasPaused = new AtomicBoolean();
         cluster.getMetadata()
-                .update((metadata, changes) -> PausedStreams.setPaused(metadata, changes, streamId, shouldPause))
+                .update((metadata, changes) -> {
+                    wasPaused.set(PausedStreams.isPaused(metadata, stream.id()));
+                    PausedStreams.setPaused(metadata, changes, stream.id(), shouldPause);
+                })
                 .join();
+        if (wasPaused.get() == shouldPause) {
+            return describeResult(
+                    stream, "Nothing changed, because it was %s paused.".formatted(shouldPause ? "already" : "not"));
+        }
+        return describeResult(
+                stream,
+                shouldPause
+                        ? "Paused it until `stream resume %s`. `status` shows how long it can wait."
+                                .formatted(stream.id())
+                        : "Resumed it.");
+    }
+
+    private static Map<String, String> describeResult(StreamRecord stream, String result) {
+        return Map.of(
+                "message",
+                "Stream %s (%s, version %d): %s".formatted(stream.id(), stream.ruleSet(), stream.version(), result));
     }
 
     public void addVerificationRoutes(ClusterContext cluster, VerificationService verification) {

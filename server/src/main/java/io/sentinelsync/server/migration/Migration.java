@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param targetPermille the share of users to route to the candidate
  * @param retiresUnused whether the stream without users is retired; only with a target of 0 or 1000
  * @param queued the deployment that starts when this migration ends
- * @param holdReason why no user moves until the operator confirms; see {@link RowLosses}
+ * @param holdReason why no user moves until the operator confirms; see {@link RowLosses} and {@link UserLosses}
  * @param confirmed whether the operator accepts any loss of rows
+ * @param rolledBack whether the target of 0 comes from the action {@code rollback}
+ * @param rollbackSeconds a lower bound on the rest of the rollback window, for the status only; null before it starts
  */
 public record Migration(
         int targetPermille,
@@ -24,13 +26,15 @@ public record Migration(
         Pace pace,
         @Nullable Deployment queued,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String holdReason,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confirmed) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confirmed,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rolledBack,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rollbackSeconds) {
     public static final MetadataTable<Migration> TABLE = new MetadataTable<>("migrations", Migration.class);
 
     /** Creates a migration that is neither held nor confirmed. */
     public Migration(
             int targetPermille, boolean retiresUnused, boolean paused, Pace pace, @Nullable Deployment queued) {
-        this(targetPermille, retiresUnused, paused, pace, queued, null, false);
+        this(targetPermille, retiresUnused, paused, pace, queued, null, false, false, null);
     }
 
     /**
@@ -75,30 +79,69 @@ public record Migration(
     }
 
     Migration withTarget(int permille, boolean retires) {
-        return new Migration(permille, retires, false, pace, queued, holdReason, confirmed);
+        return new Migration(
+                permille, retires, false, pace, queued, holdReason, confirmed, rolledBack && permille == 0, null);
     }
 
-    boolean promotesCandidate() {
-        return retiresUnused && targetPermille > 0 && !paused && holdReason == null;
+    Migration withRollback() {
+        return new Migration(0, false, false, pace, queued, holdReason, confirmed, true, null);
+    }
+
+    boolean discardsCandidate() {
+        return retiresUnused && targetPermille == 0;
     }
 
     Migration withPaused(boolean isPaused) {
-        return new Migration(targetPermille, retiresUnused, isPaused, pace, queued, holdReason, confirmed);
+        return new Migration(
+                targetPermille,
+                retiresUnused,
+                isPaused,
+                pace,
+                queued,
+                holdReason,
+                confirmed,
+                rolledBack,
+                rollbackSeconds);
     }
 
     Migration withPace(Pace newPace) {
-        return new Migration(targetPermille, retiresUnused, paused, newPace, queued, holdReason, confirmed);
+        return new Migration(
+                targetPermille,
+                retiresUnused,
+                paused,
+                newPace,
+                queued,
+                holdReason,
+                confirmed,
+                rolledBack,
+                rollbackSeconds);
     }
 
     Migration withQueued(@Nullable Deployment deployment) {
-        return new Migration(targetPermille, retiresUnused, paused, pace, deployment, holdReason, confirmed);
+        return new Migration(
+                targetPermille,
+                retiresUnused,
+                paused,
+                pace,
+                deployment,
+                holdReason,
+                confirmed,
+                rolledBack,
+                rollbackSeconds);
     }
 
     Migration withHold(String reason) {
-        return new Migration(targetPermille, retiresUnused, paused, pace, queued, reason, false);
+        return new Migration(
+                targetPermille, retiresUnused, paused, pace, queued, reason, false, rolledBack, rollbackSeconds);
     }
 
     Migration withConfirmation() {
-        return new Migration(targetPermille, retiresUnused, paused, pace, queued, null, true);
+        return new Migration(
+                targetPermille, retiresUnused, paused, pace, queued, null, true, rolledBack, rollbackSeconds);
+    }
+
+    Migration withRollbackSeconds(long seconds) {
+        return new Migration(
+                targetPermille, retiresUnused, paused, pace, queued, holdReason, confirmed, rolledBack, seconds);
     }
 }

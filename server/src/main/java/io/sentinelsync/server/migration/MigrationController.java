@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -37,12 +39,17 @@ public final class MigrationController implements AutoCloseable {
     private final ClusterContext context;
     private final Feeds feeds;
     private final SentinelStore sentinelStore;
+    private final StreamComparison comparison;
     private final SecureRandom random = new SecureRandom();
     private final Map<Set<StreamRecord>, MigrationPlanner> planners = new HashMap<>();
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("migration"));
+    private final ExecutorService comparisonExecutor =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("deployment-check"));
 
-    public MigrationController(ClusterContext context, Feeds feeds, SentinelStore sentinelStore) {
+    public MigrationController(
+            ClusterContext context, Feeds feeds, SentinelStore sentinelStore, StreamComparison comparison) {
+        this.comparison = comparison;
         this.context = context;
         this.feeds = feeds;
         this.sentinelStore = sentinelStore;
@@ -52,6 +59,7 @@ public final class MigrationController implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+        comparisonExecutor.shutdownNow();
     }
 
     private void advanceRuleSets() {
@@ -76,7 +84,8 @@ public final class MigrationController implements AutoCloseable {
         RuleSetState next = planners.computeIfAbsent(
                         state.listStreams(),
                         streams -> new MigrationPlanner(
-                                () -> StreamId.generate(random), new RowCountCheck(context)::pollHoldReasons))
+                                () -> StreamId.generate(random),
+                                new DeploymentCheck(this::startComparison)::pollHoldReasons))
                 .planStep(state, stream -> observeStream(stream, state.candidate() != null), TICK_MILLIS / 1000.0);
         if (next.equals(state)) {
             return;
@@ -91,6 +100,10 @@ public final class MigrationController implements AutoCloseable {
         if (RuleSetState.findIn(result, state.getName()).equals(Optional.of(next))) {
             recordEvents(state, next, result);
         }
+    }
+
+    private CompletableFuture<List<String>> startComparison(StreamRecord active, StreamRecord candidate) {
+        return CompletableFuture.supplyAsync(() -> comparison.listHoldReasons(active, candidate), comparisonExecutor);
     }
 
     private void recordEvents(RuleSetState previous, RuleSetState next, MetadataSnapshot result) {

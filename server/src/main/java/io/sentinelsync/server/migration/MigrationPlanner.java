@@ -1,6 +1,5 @@
 package io.sentinelsync.server.migration;
 
-import com.google.common.base.Ascii;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
@@ -29,16 +28,18 @@ final class MigrationPlanner {
     /** Moves fast, because the tablets of a lost stream receive nothing. */
     private static final Migration.Pace REBUILD_PACE = new Migration.Pace(5, 0);
 
-    private static final int MAX_HOLD_REASON_LENGTH = 1000;
+    private static final int ROLLBACK_WINDOW_STEP_COUNT = 60;
 
     private final Supplier<StreamId> streamIds;
-    private final Function<RuleSetState, Optional<List<String>>> rowCountCheck;
+    private final Function<RuleSetState, Optional<List<String>>> holdCheck;
     private double permilleCredit;
     private double secondsAtTarget;
+    private boolean passedCheck;
+    private boolean passedCheckForMove;
 
-    /** {@code rowCountCheck} returns the reasons to hold the migration, or nothing while they are unknown. */
-    MigrationPlanner(Supplier<StreamId> streamIds, Function<RuleSetState, Optional<List<String>>> rowCountCheck) {
-        this.rowCountCheck = rowCountCheck;
+    /** {@code holdCheck} returns the reasons to hold the migration, or nothing while they are unknown. */
+    MigrationPlanner(Supplier<StreamId> streamIds, Function<RuleSetState, Optional<List<String>>> holdCheck) {
+        this.holdCheck = holdCheck;
         this.streamIds = streamIds;
     }
 
@@ -62,7 +63,7 @@ final class MigrationPlanner {
                             finalId.getAsLong());
         }
         boolean hasLoss = activeHealth.isLost() || candidateHealth.isLost();
-        Migration required = hasLoss ? redirectAfterLoss(candidate, candidateHealth.isLost()) : migration;
+        Migration required = hasLoss ? redirectAfterLoss(state, candidate, candidateHealth.isLost()) : migration;
         if (!required.equals(migration) || migration.paused()) {
             return state.withCandidate(candidate.withMigration(required));
         }
@@ -71,17 +72,25 @@ final class MigrationPlanner {
         if (migration.retiresUnused() && !movesForward && candidate.highestPermille() == 0) {
             return endMigration(state, migration, 0);
         }
-        if (candidate.highestPermille() == 0 && !migration.confirmed()) {
-            if (migration.holdReason() != null || !candidateHealth.isCurrent()) {
+        if (candidate.highestPermille() == 0 && state.getHoldReason() != null) {
+            return state;
+        }
+        // A manual migration is checked early, so that the status reports a fault, and again before its first move.
+        boolean needsCheck = !passedCheck || (distance > 0 && !passedCheckForMove);
+        if (candidate.highestPermille() == 0 && !migration.confirmed() && needsCheck) {
+            if (!candidateHealth.isCurrent()) {
                 return state;
             }
-            Optional<List<String>> reasons = rowCountCheck.apply(state);
+            Optional<List<String>> reasons = holdCheck.apply(state);
             if (reasons.isEmpty()) {
                 return state;
             }
             if (!reasons.get().isEmpty()) {
-                return state.withCandidate(candidate.withMigration(migration.withHold(formatHold(reasons.get()))));
+                return state.withCandidate(candidate.withMigration(
+                        migration.withHold(RuleSetMessages.formatHold(state.getName(), reasons.get()))));
             }
+            passedCheck = true;
+            passedCheckForMove = distance > 0;
         }
         if (!(movesForward ? candidateHealth.isCurrent() : activeHealth.isCurrent() || hasLoss)) {
             return state;
@@ -90,26 +99,29 @@ final class MigrationPlanner {
             return state.withCandidate(moveUsers(candidate, distance, elapsedSeconds));
         }
         secondsAtTarget += elapsedSeconds;
-        boolean keepsRollback = movesForward
-                && migration.queued() == null
-                && secondsAtTarget < migration.pace().retireAfterSeconds();
-        if (!migration.retiresUnused() || keepsRollback) {
+        if (!migration.retiresUnused()) {
             return state;
+        }
+        double windowSeconds = migration.pace().retireAfterSeconds();
+        if (movesForward && secondsAtTarget < windowSeconds) {
+            return state.withCandidate(
+                    candidate.withMigration(migration.withRollbackSeconds(computeRollbackSeconds(windowSeconds))));
         }
         return movesForward
                 ? state.withActive(state.active().withSealRequested())
                 : state.withCandidate(candidate.withSealRequested());
     }
 
-    private static String formatHold(List<String> reasons) {
-        return Ascii.truncate(String.join(" ", reasons), MAX_HOLD_REASON_LENGTH, "...")
-                + " No client has moved. Remedy: deploy corrected rules, or run `rules migrate confirm` or `rules migrate abort`.";
+    /** Rounds down to a sixtieth of the window, so that a window of any length costs few metadata updates. */
+    private long computeRollbackSeconds(double windowSeconds) {
+        long stepSeconds = Math.max(1, (long) windowSeconds / ROLLBACK_WINDOW_STEP_COUNT);
+        return (long) (windowSeconds - secondsAtTarget) / stepSeconds * stepSeconds;
     }
 
     /** A loss never promotes rules that the operator holds back: that migration is aborted and the active rules stay. */
-    private Migration redirectAfterLoss(Candidate candidate, boolean isCandidateLost) {
+    private Migration redirectAfterLoss(RuleSetState state, Candidate candidate, boolean isCandidateLost) {
         Migration migration = candidate.migration();
-        boolean promotes = migration.promotesCandidate();
+        boolean promotes = state.promotesCandidate();
         if (promotes && !isCandidateLost) {
             return migration.withPace(REBUILD_PACE);
         }
@@ -128,8 +140,13 @@ final class MigrationPlanner {
     }
 
     private static RuleSetState endMigration(RuleSetState state, Migration migration, long finalCheckpointId) {
+        // Once no deployment is left to abort, an applied change of the token policy is final too.
         var ended = new RuleSetState(
-                state.tokenPolicy(), state.active(), null, Math.max(state.floorCheckpointId(), finalCheckpointId));
+                state.tokenPolicy(),
+                state.active(),
+                null,
+                Math.max(state.floorCheckpointId(), finalCheckpointId),
+                migration.queued() == null ? state.getHeldPolicyChange() : state.policyChange());
         return migration.queued() == null ? ended : ended.startMigration(migration.queued());
     }
 

@@ -6,7 +6,9 @@ import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.migration.Migration.Deployment;
 import java.util.List;
 import java.util.Optional;
@@ -18,9 +20,27 @@ public record RuleSetState(
         TokenPolicy tokenPolicy,
         StreamRecord active,
         @Nullable Candidate candidate,
-        long floorCheckpointId) {
+        long floorCheckpointId,
+        @Nullable TokenPolicyChange policyChange) {
+    public RuleSetState(
+            TokenPolicy tokenPolicy, StreamRecord active, @Nullable Candidate candidate, long floorCheckpointId) {
+        this(tokenPolicy, active, candidate, floorCheckpointId, null);
+    }
+
     /** The stream that a migration moves users to; the shares are those of {@link RuleSetRecord}. */
     public record Candidate(StreamRecord stream, int permille, int highestPermille, Migration migration) {
+        /** Returns whether the operator has withdrawn this version from all users, as opposed to not having moved any yet. */
+        public boolean isRolledBack() {
+            return migration.targetPermille() == 0
+                    && (highestPermille > 0 || migration.rolledBack() || migration.retiresUnused());
+        }
+
+        /** Returns the least time for which the old version is kept from now or, if later, from the last user's move. */
+        public long getRollbackSeconds() {
+            Long remainingSeconds = migration.rollbackSeconds();
+            return remainingSeconds == null ? (long) migration.pace().retireAfterSeconds() : remainingSeconds;
+        }
+
         Candidate withMigration(Migration newMigration) {
             return new Candidate(stream, permille, highestPermille, newMigration);
         }
@@ -49,7 +69,11 @@ public record RuleSetState(
                     snapshot.get(StreamRecord.TABLE.getKey(routing.activeStream()))
                             .orElseThrow(),
                     candidate,
-                    routing.floorCheckpointId());
+                    routing.floorCheckpointId(),
+                    // A node of an earlier release changes the policy without updating this record.
+                    snapshot.get(TokenPolicyChange.TABLE.getKey(name))
+                            .filter(change -> change.getEffectivePolicy().equals(routing.tokenPolicy()))
+                            .orElse(null));
         });
     }
 
@@ -72,28 +96,66 @@ public record RuleSetState(
         if (migration.queued() != null) {
             return migration.queued().stream();
         }
-        return migration.retiresUnused() && migration.targetPermille() == 0 ? active : candidate.stream();
+        return migration.discardsCandidate() ? active : candidate.stream();
+    }
+
+    /** Returns why no user moves to the candidate: its own hold, or that of the token policy that was deployed with it. */
+    public @Nullable String getHoldReason() {
+        if (candidate == null) {
+            return null;
+        }
+        return isHeldByTokenPolicy()
+                ? getTokenPolicyHoldReason()
+                : candidate.migration().holdReason();
+    }
+
+    public @Nullable String getTokenPolicyHoldReason() {
+        return policyChange == null ? null : policyChange.holdReason();
     }
 
     @Nullable
-    String getHoldReason() {
-        return candidate == null ? null : candidate.migration().holdReason();
+    TokenPolicyChange getHeldPolicyChange() {
+        return getTokenPolicyHoldReason() == null ? null : policyChange;
+    }
+
+    /** Returns whether the candidate was deployed with a change of the token policy that is held. */
+    public boolean isHeldByTokenPolicy() {
+        TokenPolicyChange held = getHeldPolicyChange();
+        return held != null && candidate != null && candidate.stream().id().equals(held.streamId());
+    }
+
+    /** Returns whether the candidate replaces the active stream without a further command. */
+    public boolean promotesCandidate() {
+        return candidate != null
+                && candidate.migration().retiresUnused()
+                && candidate.migration().targetPermille() > 0
+                && !candidate.migration().paused()
+                && getHoldReason() == null;
+    }
+
+    ServiceException createConflict(String predicate) {
+        return new ServiceException(ServerError.MIGRATION_CONFLICT, "ruleSet=%s %s".formatted(getName(), predicate));
     }
 
     /** A sealed stream cannot publish again, so its migration can no longer change direction. */
-    boolean isSealing() {
+    public boolean isSealing() {
         return active.sealRequested()
                 || (candidate != null && candidate.stream().sealRequested());
     }
 
     RuleSetState withCandidate(@Nullable Candidate newCandidate) {
-        return new RuleSetState(tokenPolicy, active, newCandidate, floorCheckpointId);
+        return new RuleSetState(tokenPolicy, active, newCandidate, floorCheckpointId, policyChange);
     }
 
     RuleSetState withActive(StreamRecord stream) {
-        return new RuleSetState(tokenPolicy, stream, candidate, floorCheckpointId);
+        return new RuleSetState(tokenPolicy, stream, candidate, floorCheckpointId, policyChange);
     }
 
+    RuleSetState withPolicyChange(TokenPolicyChange change) {
+        return new RuleSetState(change.getEffectivePolicy(), active, candidate, floorCheckpointId, change);
+    }
+
+    /** Sets the policy and forgets the last change, which can then be neither confirmed nor undone. */
     RuleSetState withTokenPolicy(TokenPolicy newPolicy) {
         return new RuleSetState(newPolicy, active, candidate, floorCheckpointId);
     }
@@ -106,7 +168,9 @@ public record RuleSetState(
                 deployment.pace(),
                 null,
                 null,
-                deployment.confirmed());
+                deployment.confirmed(),
+                false,
+                null);
         return withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
     }
 
@@ -114,6 +178,7 @@ public record RuleSetState(
         CheckpointFloors.replaceEpochIfNoLogRemains(snapshot, listStreams(), changes);
         changes.remove(RuleSetRecord.TABLE.getKey(getName()));
         changes.remove(Migration.TABLE.getKey(getName()));
+        changes.remove(TokenPolicyChange.TABLE.getKey(getName()));
         listStreams().forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
     }
 
@@ -135,6 +200,11 @@ public record RuleSetState(
                 .forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
         Sets.difference(listStreams(), previousStreams)
                 .forEach(stream -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream));
+        if (policyChange == null) {
+            changes.remove(TokenPolicyChange.TABLE.getKey(getName()));
+        } else {
+            changes.put(TokenPolicyChange.TABLE.getKey(getName()), policyChange);
+        }
         if (candidate == null) {
             changes.remove(Migration.TABLE.getKey(getName()));
             changes.put(

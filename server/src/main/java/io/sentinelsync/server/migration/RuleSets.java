@@ -1,6 +1,8 @@
 package io.sentinelsync.server.migration;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.sentinelsync.server.migration.RuleSetMessages.formatCommand;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -14,14 +16,20 @@ import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.Diagnostic;
+import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.migration.Migration.Deployment;
 import io.sentinelsync.server.migration.RuleSetState.Candidate;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to rule sets. Each is one metadata update. Methods block. */
@@ -53,32 +61,58 @@ public final class RuleSets {
         }
     }
 
-    public record DeployResult(StreamId streamId, int version, boolean changed, List<String> warnings) {}
+    /**
+     * The outcome of a deployment.
+     *
+     * @param changed whether the deployment changed anything
+     * @param streamCreated whether {@code streamId} is new
+     * @param message what was changed
+     */
+    public record DeployResult(
+            StreamId streamId,
+            int version,
+            boolean changed,
+            boolean streamCreated,
+            List<String> warnings,
+            String message,
+            @Nullable String holdReason,
+            @Nullable String nextStep) {}
+
+    /** The outcome of a command, with the fields of {@link DeployResult}. */
+    public record CommandResult(
+            String message,
+            @Nullable String holdReason,
+            @Nullable String nextStep) {}
+
+    /** A committed update. {@code before} is null for a new rule set. */
+    private record Transition(@Nullable RuleSetState before, RuleSetState after) {}
 
     private final Metadata metadata;
     private final EventLog eventLog;
+    private final Function<String, List<RequestContext>> userSampler;
     private final String database;
 
-    public RuleSets(Metadata metadata, EventLog eventLog, String database) {
+    /** {@code userSampler} returns some of the connected users of a rule set. */
+    public RuleSets(
+            Metadata metadata, EventLog eventLog, Function<String, List<RequestContext>> userSampler, String database) {
         this.metadata = metadata;
         this.eventLog = eventLog;
+        this.userSampler = userSampler;
         this.database = database;
     }
 
-    /** Creates a stream for the rules unless they equal the latest version. {@code connectionCount} sets the default pace. */
+    /** Creates a stream for the rules unless one has them already. {@code connectionCount} sets the default pace. */
     public DeployResult deployRules(String name, DeployRequest request, long connectionCount) {
         checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
         String text = requireNonNullElse(request.rules(), "");
         SyncRules rules = SyncRules.compile(text, requireNonNullElse(request.fileName(), name), database);
-        Optional<StreamRecord> latest =
-                RuleSetState.findIn(metadata.readLatest().join(), name).map(RuleSetState::getLatestVersion);
-        Optional<StreamRecord> unchanged = latest.filter(stream -> SyncRules.compile(stream.rulesText(), name, database)
-                .getFingerprint()
-                .equals(rules.getFingerprint()));
-        StreamRecord stream = unchanged.orElseGet(() -> new StreamRecord(
+        Optional<RuleSetState> initial =
+                RuleSetState.findIn(metadata.readLatest().join(), name);
+        Optional<StreamRecord> existing = initial.flatMap(state -> findStreamWithRules(state, rules));
+        StreamRecord stream = existing.orElseGet(() -> new StreamRecord(
                 StreamId.generate(new SecureRandom()),
                 name,
-                latest.map(StreamRecord::version).orElse(0) + 1,
+                initial.map(state -> state.getLatestVersion().version()).orElse(0) + 1,
                 text,
                 false));
         var deployment = new Deployment(
@@ -87,65 +121,87 @@ public final class RuleSets {
                 Migration.Pace.createDefault(connectionCount)
                         .withOverrides(request.migrationSeconds(), request.retireAfterSeconds()),
                 request.acceptRowLoss());
-        metadata.update((snapshot, changes) -> {
-                    Optional<RuleSetState> current = RuleSetState.findIn(snapshot, name);
-                    if (!current.map(state -> state.getLatestVersion().id()).equals(latest.map(StreamRecord::id))) {
-                        throw createConflict(name, "was changed concurrently. Remedy: deploy again.");
-                    }
-                    RuleSetState next = current.map(
-                                    state -> unchanged.isPresent() ? state : addDeployment(state, deployment))
-                            .orElseGet(() -> new RuleSetState(
-                                    TokenPolicy.ofAudience(name),
-                                    stream,
-                                    null,
-                                    DeletedCheckpoints.readHighestId(snapshot)));
-                    TokenPolicy policy = request.overridePolicy(next.tokenPolicy());
-                    policy.checkAssignable(snapshot, name);
-                    next.withTokenPolicy(policy).writeTo(snapshot, changes);
-                })
-                .join();
-        if (unchanged.isEmpty()) {
+        List<RequestContext> users = initial.map(RuleSetState::tokenPolicy)
+                .filter(policy -> !request.overridePolicy(policy).equals(policy))
+                .map(policy -> userSampler.apply(name))
+                .orElse(List.of());
+        Transition transition = updateRuleSet(name, (snapshot, current) -> {
+            if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
+                throw createConcurrentChangeError(name);
+            }
+            TokenPolicy policy = request.overridePolicy(
+                    current.map(RuleSetState::tokenPolicy).orElseGet(() -> TokenPolicy.ofAudience(name)));
+            policy.checkAssignable(snapshot, name);
+            return current.map(state -> existing.isPresent()
+                            ? requestPolicy(keepStream(state, stream), policy, null, users)
+                            : requestPolicy(addDeployment(state, deployment), policy, stream.id(), users))
+                    .orElseGet(
+                            () -> new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(snapshot)));
+        });
+        RuleSetState after = transition.after();
+        boolean isChanged = !after.equals(transition.before());
+        String message = transition.before() == null
+                ? "Rule set %s: Created it with %s."
+                        .formatted(name, after.tokenPolicy().formatSettings())
+                : RuleSetMessages.describeChanges(transition.before(), after);
+        if (existing.isEmpty()) {
             eventLog.recordEvent(
                     ServerError.RULES_DEPLOYED,
                     stream.id(),
-                    "Deployed version=%d of ruleSet=%s.".formatted(stream.version(), name));
+                    "Deployed version=%d of ruleSet=%s. %s".formatted(stream.version(), name, message));
+        } else if (transition.before() != null
+                && !Objects.equals(transition.before().candidate(), after.candidate())) {
+            eventLog.recordEvent(ServerError.MIGRATION_CHANGED, null, message);
         }
+        recordPolicyEvents(transition);
+        boolean isCandidate =
+                after.candidate() != null && after.candidate().stream().id().equals(stream.id());
         return new DeployResult(
                 stream.id(),
                 stream.version(),
-                unchanged.isEmpty(),
-                rules.getWarnings().stream().map(Diagnostic::toString).toList());
+                isChanged,
+                existing.isEmpty(),
+                rules.getWarnings().stream().map(Diagnostic::toString).toList(),
+                message,
+                isCandidate && after.getTokenPolicyHoldReason() == null
+                        ? after.getHoldReason()
+                        : after.getTokenPolicyHoldReason(),
+                RuleSetMessages.describeNextStep(after));
     }
 
-    public void controlMigration(String name, MigrationCommand command) {
-        metadata.update((snapshot, changes) -> {
-                    RuleSetState state = getState(snapshot, name);
-                    Candidate candidate = state.candidate();
-                    if (candidate == null || state.isSealing()) {
-                        throw createConflict(
-                                name, "has no migration that can still change. Remedy: deploy the rules to serve.");
-                    }
-                    Migration next = command.applyTo(candidate.migration());
-                    if (next.holdReason() != null && command.movesUsers(next)) {
-                        throw createConflict(name, "is held. " + next.holdReason());
-                    }
-                    boolean isRebuild =
-                            StreamLoss.readFrom(snapshot, state.active().id()) != StreamLoss.NONE
-                                    && candidate.stream()
-                                            .rulesText()
-                                            .equals(state.active().rulesText());
-                    if (isRebuild && !next.promotesCandidate()) {
-                        throw createConflict(
-                                name,
-                                "is being rebuilt after a loss, and this action would restart the scan. Remedy: wait, or deploy other rules.");
-                    }
-                    state.withCandidate(candidate.withMigration(next)).writeTo(snapshot, changes);
-                })
-                .join();
+    public CommandResult controlMigration(String name, MigrationCommand command) {
+        RuleSetState initial = getState(metadata.readLatest().join(), name);
+        List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
+        Transition transition = updateRuleSet(name, (snapshot, current) -> {
+            RuleSetState state = getState(snapshot, name);
+            if (!Objects.equals(state.policyChange(), initial.policyChange())) {
+                throw createConcurrentChangeError(name);
+            }
+            RuleSetState next = command.applyTo(state, users);
+            if (!next.tokenPolicy().equals(state.tokenPolicy())) {
+                next.tokenPolicy().checkAssignable(snapshot, name);
+            }
+            Candidate candidate = state.candidate();
+            boolean isRebuild = candidate != null
+                    && StreamLoss.readFrom(snapshot, state.active().id()) != StreamLoss.NONE
+                    && candidate.stream().rulesText().equals(state.active().rulesText());
+            if (isRebuild && !next.promotesCandidate()) {
+                throw state.createConflict(
+                        "is being rebuilt after a loss, and this action would restart the scan. Remedy: wait, or deploy other rules with %s."
+                                .formatted(RuleSetMessages.formatDeployCommand(name)));
+            }
+            return next;
+        });
+        RuleSetState before = requireNonNull(transition.before());
+        RuleSetState after = transition.after();
+        String message = RuleSetMessages.describeChanges(before, after);
         eventLog.recordEvent(
-                ServerError.MIGRATION_CHANGED,
-                null,
-                "Applied action=%s to the migration of ruleSet=%s.".formatted(command.action(), name));
+                ServerError.MIGRATION_CHANGED, null, "Applied action=%s. %s".formatted(command.action(), message));
+        recordPolicyEvents(transition);
+        return new CommandResult(
+                message,
+                before.getHeldPolicyChange() == null ? after.getTokenPolicyHoldReason() : null,
+                RuleSetMessages.describeNextStep(after));
     }
 
     public void deleteRuleSet(String name) {
@@ -154,16 +210,112 @@ public final class RuleSets {
         eventLog.recordEvent(ServerError.RULE_SET_DELETED, null, "Deleted ruleSet=%s.".formatted(name));
     }
 
+    private Transition updateRuleSet(
+            String name, BiFunction<MetadataSnapshot, Optional<RuleSetState>, RuleSetState> updater) {
+        var transition = new AtomicReference<Transition>();
+        metadata.update((snapshot, changes) -> {
+                    Optional<RuleSetState> current = RuleSetState.findIn(snapshot, name);
+                    RuleSetState next = updater.apply(snapshot, current);
+                    next.writeTo(snapshot, changes);
+                    transition.set(new Transition(current.orElse(null), next));
+                })
+                .join();
+        return requireNonNull(transition.get());
+    }
+
+    private void recordPolicyEvents(Transition transition) {
+        RuleSetState before = transition.before();
+        RuleSetState after = transition.after();
+        if (before == null) {
+            return;
+        }
+        if (!before.tokenPolicy().equals(after.tokenPolicy())) {
+            eventLog.recordEvent(
+                    ServerError.TOKEN_POLICY_CHANGED,
+                    null,
+                    "Changed ruleSet=%s from %s to %s."
+                            .formatted(
+                                    after.getName(),
+                                    before.tokenPolicy().formatSettings(),
+                                    after.tokenPolicy().formatSettings()));
+        }
+        String holdReason = after.getTokenPolicyHoldReason();
+        if (holdReason != null && !holdReason.equals(before.getTokenPolicyHoldReason())) {
+            eventLog.recordEvent(
+                    ServerError.DEPLOYMENT_HELD, after.getLatestVersion().id(), holdReason);
+        }
+    }
+
+    /** Returns the latest version if it has {@code rules}, or the active one if it has them and its users stay on it. */
+    private Optional<StreamRecord> findStreamWithRules(RuleSetState state, SyncRules rules) {
+        return (mayDiscardCandidate(state)
+                        ? Stream.of(state.getLatestVersion(), state.active())
+                        : Stream.of(state.getLatestVersion()))
+                .filter(stream -> SyncRules.compile(stream.rulesText(), state.getName(), database)
+                        .getFingerprint()
+                        .equals(rules.getFingerprint()))
+                .findFirst();
+    }
+
+    /** Returns the values from which a deployment is derived before its metadata update. */
+    private static List<Object> listDeployedValues(RuleSetState state) {
+        return List.of(state.getLatestVersion().id(), state.tokenPolicy());
+    }
+
+    private static boolean mayDiscardCandidate(RuleSetState state) {
+        Candidate candidate = state.candidate();
+        return candidate != null && (candidate.highestPermille() == 0 || candidate.isRolledBack());
+    }
+
+    /** Makes the existing {@code stream} the latest version. If it is the active one, that discards the later versions. */
+    private static RuleSetState keepStream(RuleSetState state, StreamRecord stream) {
+        Candidate candidate = state.candidate();
+        if (candidate == null || state.getLatestVersion().id().equals(stream.id())) {
+            return state;
+        }
+        if (state.isSealing() && !candidate.isRolledBack()) {
+            throw createConcurrentChangeError(state.getName());
+        }
+        return state.withCandidate(candidate.withMigration(
+                candidate.migration().withTarget(0, true).withQueued(null)));
+    }
+
     private static RuleSetState addDeployment(RuleSetState state, Deployment deployment) {
         Candidate candidate = state.candidate();
         if (candidate == null || candidate.highestPermille() == 0) {
             return state.startMigration(deployment);
         }
-        if (!candidate.migration().retiresUnused() || candidate.migration().paused()) {
-            throw createConflict(
-                    state.getName(), "has a migration under manual control. Remedy: finish or abort it first.");
+        Migration migration =
+                candidate.isRolledBack() ? candidate.migration().withTarget(0, true) : candidate.migration();
+        if (!migration.retiresUnused() || migration.paused()) {
+            throw state.createConflict(
+                    "has a migration under manual control, with %s of users on version=%d. Remedy: first return all users to version %d with %s, or move all to version %d and delete version %d with %s."
+                            .formatted(
+                                    RuleSetMessages.formatPercent(candidate.permille()),
+                                    candidate.stream().version(),
+                                    state.active().version(),
+                                    formatCommand("abort", state.getName()),
+                                    candidate.stream().version(),
+                                    state.active().version(),
+                                    formatCommand("finish", state.getName())));
         }
-        return state.withCandidate(candidate.withMigration(candidate.migration().withQueued(deployment)));
+        return state.withCandidate(candidate.withMigration(migration.withQueued(deployment)));
+    }
+
+    /**
+     * Applies or holds {@code policy}. Any deployment replaces a held change, and new rules make an applied one final.
+     *
+     * @param newStreamId the stream that this deployment has created, if any
+     */
+    private static RuleSetState requestPolicy(
+            RuleSetState state, TokenPolicy policy, @Nullable StreamId newStreamId, List<RequestContext> users) {
+        TokenPolicyChange held = state.getHeldPolicyChange();
+        if (policy.equals(state.tokenPolicy())) {
+            return held == null && newStreamId == null ? state : state.withTokenPolicy(policy);
+        }
+        StreamId streamId = newStreamId == null && held != null ? held.streamId() : newStreamId;
+        return state.withPolicyChange(
+                TokenPolicyChange.checkChange(state.getName(), state.tokenPolicy(), policy, streamId, users));
     }
 
     private static RuleSetState getState(MetadataSnapshot snapshot, String name) {
@@ -172,7 +324,9 @@ public final class RuleSets {
                         new ServiceException(ServerError.NOT_FOUND, "ruleSet=%s is not deployed.".formatted(name)));
     }
 
-    private static ServiceException createConflict(String name, String cause) {
-        return new ServiceException(ServerError.MIGRATION_CONFLICT, "ruleSet=%s %s".formatted(name, cause));
+    private static ServiceException createConcurrentChangeError(String name) {
+        return new ServiceException(
+                ServerError.MIGRATION_CONFLICT,
+                "ruleSet=%s was changed concurrently. Remedy: check `status`, and repeat the command.".formatted(name));
     }
 }

@@ -59,7 +59,7 @@ record Diagnosis(
                     Condition.ofCluster(
                             CRITICAL,
                             Code.NO_READY_GATEWAY,
-                            "No gateway accepts clients: each is drained, unreachable or without its cluster. Remedy: start one, or run `node activate`."));
+                            "No gateway accepts clients: each is drained, unreachable or without its cluster. Remedy: start one, or run `node activate --node ID` for a drained one."));
         }
         streams.forEach(stream ->
                 conditions.addAll(StreamConditions.listConditions(stream, reachableNodes, !spools.isEmpty())));

@@ -1,17 +1,22 @@
 package io.sentinelsync.server.status;
 
+import static io.sentinelsync.server.migration.RuleSetMessages.formatPercent;
+
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.StreamState;
 import io.sentinelsync.server.migration.Migration;
+import io.sentinelsync.server.migration.RuleSetMessages;
+import io.sentinelsync.server.migration.RuleSetState;
 import io.sentinelsync.server.migration.RuleSetState.Candidate;
-import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The migration to a candidate stream.
+ * The migration to a candidate stream or, on an active stream, a held change of the token policy.
  *
+ * @param rollbackSeconds a lower bound on the rest of the rollback window; null unless the old version will be retired
  * @param description what the migration is doing or waiting for, as the command line and the dashboard show it
+ * @param nextStep what follows by itself, and the operator's commands
  */
 public record MigrationView(
         double targetPercent,
@@ -19,9 +24,28 @@ public record MigrationView(
         boolean retiresUnused,
         long estimatedRemainingSeconds,
         @Nullable StreamId queuedStream,
+        @Nullable Long rollbackSeconds,
         @Nullable String holdReason,
-        String description) {
-    static MigrationView fromCandidate(Candidate candidate, StreamState state) {
+        String description,
+        @Nullable String nextStep) {
+    /** Returns null if the active stream of {@code ruleSet} has nothing to show. */
+    static @Nullable MigrationView fromActive(RuleSetState ruleSet) {
+        String holdReason = ruleSet.getTokenPolicyHoldReason();
+        return holdReason == null || ruleSet.isHeldByTokenPolicy()
+                ? null
+                : new MigrationView(
+                        0,
+                        false,
+                        false,
+                        0,
+                        null,
+                        null,
+                        holdReason,
+                        "A change of audience or required claim is held",
+                        RuleSetMessages.describeNextStep(ruleSet));
+    }
+
+    static MigrationView fromCandidate(RuleSetState ruleSet, Candidate candidate, StreamState state) {
         Migration migration = candidate.migration();
         long remainingSeconds = (long) Math.ceil(Math.abs(migration.targetPermille() - candidate.permille())
                 * migration.pace().migrationSeconds()
@@ -32,8 +56,12 @@ public record MigrationView(
                 migration.retiresUnused(),
                 remainingSeconds,
                 migration.queued() == null ? null : migration.queued().stream().id(),
-                migration.holdReason(),
-                describeProgress(candidate, state, remainingSeconds));
+                ruleSet.promotesCandidate() && !ruleSet.isSealing() ? candidate.getRollbackSeconds() : null,
+                ruleSet.getHoldReason(),
+                ruleSet.getHoldReason() == null
+                        ? describeProgress(candidate, state, remainingSeconds)
+                        : "Held until confirmed",
+                RuleSetMessages.describeMigrationSteps(ruleSet, candidate));
     }
 
     private static String describeProgress(Candidate candidate, StreamState state, long remainingSeconds) {
@@ -41,9 +69,6 @@ public record MigrationView(
         int distance = migration.targetPermille() - candidate.permille();
         String share = formatPercent(candidate.permille());
         String target = formatPercent(migration.targetPermille());
-        if (migration.holdReason() != null) {
-            return "Held until confirmed";
-        }
         if (migration.paused()) {
             return "Paused at %s of users, target %s".formatted(share, target);
         }
@@ -59,12 +84,6 @@ public record MigrationView(
                     ? "Aborted; this version will be deleted"
                     : "All users have moved; the old version will be deleted";
         }
-        return candidate.permille() == 0 && candidate.highestPermille() > 0
-                ? "Rolled back; this version stays until `rules migrate abort`"
-                : "Waiting for the operator at %s of users".formatted(share);
-    }
-
-    private static String formatPercent(int permille) {
-        return BigDecimal.valueOf(permille, 1).stripTrailingZeros().toPlainString() + "%";
+        return candidate.isRolledBack() ? "Rolled back" : "Waiting for the operator at %s of users".formatted(share);
     }
 }

@@ -209,7 +209,9 @@ public final class StatusCollector {
                 connectionCount,
                 tokenExpiresInSeconds,
                 SpoolConditions.computeResumableSeconds(status, tokenExpiresInSeconds, spools),
-                isActive || candidate == null ? null : MigrationView.fromCandidate(candidate, status.state()));
+                isActive || candidate == null
+                        ? MigrationView.fromActive(ruleSet)
+                        : MigrationView.fromCandidate(ruleSet, candidate, status.state()));
     }
 
     private static NodeView describeNode(NodeRecord node, @Nullable NodeReport report) {

@@ -143,9 +143,7 @@ class MigrationPlannerTest {
     }
 
     private void applyAction(String action) {
-        state = state.withCandidate(state.candidate()
-                .withMigration(new MigrationCommand(action, null, null)
-                        .applyTo(state.candidate().migration())));
+        state = new MigrationCommand(action, null, null).applyTo(state, List.of());
     }
 
     private void runSeconds(int seconds) {

@@ -33,7 +33,7 @@ class RuleSetsTest {
                     changes.put(LostStream.TABLE.getKey(lost.id()), new LostStream(lost.id(), List.of(0)));
                 })
                 .join();
-        var ruleSets = new RuleSets(metadata, (code, streamId, message) -> {}, "app");
+        var ruleSets = new RuleSets(metadata, (code, streamId, message) -> {}, name -> List.of(), "app");
 
         assertThatThrownBy(() -> ruleSets.controlMigration("default", new MigrationCommand(action, 50.0, null)))
                 .hasMessageContaining("is being rebuilt");
