@@ -38,6 +38,41 @@ final class ClusterCommand {
         System.out.println("This cluster now owns the source. `status` shows the snapshots.");
     }
 
+    @Command(
+            name = "move-source",
+            description =
+                    "Replicates a renamed or moved database, for which every node is already configured. Every stream re-snapshots.")
+    void moveSource(
+            @Mixin AdminOptions admin,
+            @Option(
+                            names = "--to",
+                            paramLabel = "HOSTS/DATABASE",
+                            required = true,
+                            description = "The new source, as `status` prints it.")
+                    String target)
+            throws IOException {
+        sendSourceCommand(admin, "move", Map.of("to", target));
+    }
+
+    @Command(
+            name = "confirm-resnapshot",
+            description =
+                    "Continues after the source has lost its sentinel and most documents. Clients lose the rows that it still lacks.")
+    void confirmResnapshot(
+            @Mixin AdminOptions admin,
+            @Option(names = "--database", paramLabel = "NAME", required = true) String database)
+            throws IOException {
+        sendSourceCommand(admin, "confirm-resnapshot", Map.of("database", database));
+    }
+
+    private static void sendSourceCommand(AdminOptions admin, String action, Map<String, String> body)
+            throws IOException {
+        System.out.println(admin.createClient()
+                .sendRequest("POST", AdminClient.formatPath("source", action), body)
+                .path("message")
+                .asText());
+    }
+
     @Command(name = "start-node", description = "Starts a stopped service or source node on its data.")
     void startNode(
             @Option(names = "--directory", paramLabel = "DIR", required = true) Path directory,

@@ -90,6 +90,9 @@ public final class IngestService implements AutoCloseable {
     private final Metadata.Subscription subscription;
     private volatile @Nullable RunningSpool running;
 
+    /** A refused node still serves its copy of the spool, but its rules can be compiled for the wrong database name. */
+    private volatile boolean isSourceRefused;
+
     // Confined to the executor.
     private Map<StreamId, StreamFilter> streamFilters = Map.of();
     private CompletableFuture<?> metadataCall = completedFuture(null);
@@ -172,6 +175,7 @@ public final class IngestService implements AutoCloseable {
     private void reconcileSpool() {
         try {
             MetadataSnapshot metadata = cluster.getMetadata().getSnapshot();
+            isSourceRefused = sentinel.findRefusal().isPresent();
             requestPlacement(metadata);
             SpoolPlacement placement = SpoolPlacement.readFrom(metadata);
             if (placement.hasMember(cluster.getNodeId())) {
@@ -238,7 +242,7 @@ public final class IngestService implements AutoCloseable {
             SyncRules rules = SyncRules.compile(stream.rulesText(), stream.ruleSet(), settings.database());
             return Optional.of(new StreamFilter(
                     CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()),
-                    rules::mayYieldRows));
+                    (collection, document) -> isSourceRefused || rules.mayYieldRows(collection, document)));
         } catch (ServiceException e) {
             LOG.debug("The spool does not serve streamId={}.", stream.id(), e);
             return Optional.empty();

@@ -159,7 +159,9 @@ final class LeaderTerm implements AutoCloseable {
             }
             // The spools keep delivering to a leader that is cut off from the source, but its polls and scans stall.
             StreamHealth health = current.getHealth();
-            if ((health.sourceSilenceNanos() >= HANDOVER_SILENCE_NANOS || health.stall() != null)
+            if ((health.sourceSilenceNanos() >= HANDOVER_SILENCE_NANOS
+                            || health.stall() != null
+                            || context.sentinel().findRefusal().isPresent())
                     && !member.canLead()
                     && handover.isDone()) {
                 handover = transferLeadership();
@@ -289,7 +291,7 @@ final class LeaderTerm implements AutoCloseable {
 
     private CompletableFuture<Void> transferLeadership(NodeId successor) {
         String message =
-                "The node %s cannot reach the source and has handed the stream to %s. Remedy: check its network."
+                "The node %s cannot use the source and has handed the stream to %s. Remedy: check its conditions in `status`, and its network."
                         .formatted(cluster.getNodeId(), successor);
         return log.transferLeadership(successor)
                 .thenRun(() ->

@@ -11,6 +11,7 @@ import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.ingest.IngestSettings;
+import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.service.SentinelService;
 import io.sentinelsync.sentinel.service.SentinelSettings;
 import io.sentinelsync.source.ChangeCursor;
@@ -23,6 +24,7 @@ import io.sentinelsync.source.mongo.MongoSource;
 import java.lang.reflect.InvocationTargetException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** The replicator of one test node and the services that it needs, with a source connection that can be cut. */
 final class ReplicatorNode implements AutoCloseable {
@@ -60,7 +62,12 @@ final class ReplicatorNode implements AutoCloseable {
                 throw e.getCause();
             }
         });
-        sentinel = SentinelService.start(context, interruptibleSource, SentinelSettings.createDefault());
+        sentinel = SentinelService.start(
+                context,
+                interruptibleSource,
+                new SourceAddress(List.of("source"), settings.database()),
+                Optional::empty,
+                SentinelSettings.createDefault());
         ingest = new IngestService(
                 context,
                 interruptibleSource,

@@ -17,7 +17,7 @@ public interface SentinelClient {
     /** Starts a new epoch unless {@code epoch} has already been replaced. The next bump then repairs the sentinel. */
     void reportDamage(long epoch, String reason);
 
-    /** Returns why this node must not replicate the source: another cluster or a later release wrote its sentinel. */
+    /** Returns why this node must not replicate its source, for example because another cluster owns it. */
     default Optional<ServiceException> findRefusal() {
         return Optional.empty();
     }

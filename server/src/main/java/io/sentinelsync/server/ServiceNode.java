@@ -14,12 +14,14 @@ import io.sentinelsync.gateway.ConnectionRebalancer;
 import io.sentinelsync.gateway.GatewayService;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.replicator.ReplicatorService;
+import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.service.SentinelService;
 import io.sentinelsync.server.admin.AdminRouter;
 import io.sentinelsync.server.admin.AdminRoutes;
 import io.sentinelsync.server.admin.AdminServer;
 import io.sentinelsync.server.config.NodeConfig;
 import io.sentinelsync.server.migration.CheckpointFloors;
+import io.sentinelsync.server.migration.EmptySourceCheck;
 import io.sentinelsync.server.migration.MigrationController;
 import io.sentinelsync.server.migration.RuleSets;
 import io.sentinelsync.server.migration.StreamComparison;
@@ -79,13 +81,19 @@ public final class ServiceNode implements AutoCloseable {
         routes.addProcessRoutes(meters);
         addService(new AdminServer(config.admin().listen(), config.admin().tls(), router));
 
-        Source source = addService(MongoSource.connect(config.source()));
+        Source unguardedSource = addService(MongoSource.connect(config.source()));
         RocksResources rocks = addService(new RocksResources(config.cacheBytes()));
         Rpc rpc = addService(Rpc.start(config.rpc()));
         rpc.exportMeters(meters);
         ClusterNode cluster = addService(ClusterNode.start(config.cluster(), rpc, meters, onFatalError));
         FeedClient feeds = addService(FeedClient.start(cluster));
-        SentinelService sentinel = addService(SentinelService.start(cluster, source, config.sentinel()));
+        SentinelService sentinel = addService(SentinelService.start(
+                cluster,
+                unguardedSource,
+                SourceAddress.fromSettings(config.source()),
+                new EmptySourceCheck(cluster, unguardedSource),
+                config.sentinel()));
+        Source source = sentinel.guardSource(unguardedSource);
         if (config.cluster().roles().contains(Role.STORAGE)) {
             addService(StorageService.start(cluster, feeds, rocks, config.storage()));
         }

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import io.sentinelsync.bench.cluster.LocalClusterSettings;
 import io.sentinelsync.cli.NodeReleases;
 import io.sentinelsync.cli.NodeReleases.Release;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -54,6 +57,32 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
     @BeforeEach
     void recordOperationCount() {
         initialOperationCount = confirmEdit().operationCount();
+    }
+
+    /** No earlier release records the cluster's database, and its nodes send their stamps to the first node. */
+    @Test
+    @Order(0)
+    void refusesFirstUpgradedNodeWithEmptyDatabaseOrCopy() throws IOException {
+        var sources = new SourceConfigurations(cluster);
+        List<NodeId> firstNode = listNodes().subList(0, 1);
+        String uri = cluster.getDescriptor().sourceUri();
+        releases.selectCurrent(0);
+        try (MongoClient client = MongoClients.create(uri)) {
+            SourceConfigurations.copyDatabase(database, client.getDatabase("copy"));
+            for (String name : List.of("empty", "copy")) {
+                List<Document> sentinels = SourceConfigurations.readSentinels(client.getDatabase(name));
+                sources.restartNodes(firstNode, uri, name);
+
+                sources.checkOnlyNodeRefused(firstNode.get(0), "/" + name);
+                listNodes().forEach(node -> confirmEdit());
+                assertThat(SourceConfigurations.readSentinels(client.getDatabase(name)))
+                        .isEqualTo(sentinels);
+            }
+        } finally {
+            releases.selectPrevious(0);
+            sources.restartNodes(firstNode, uri, database.getName());
+        }
+        assertThat(countResnapshots()).isZero();
     }
 
     @Test

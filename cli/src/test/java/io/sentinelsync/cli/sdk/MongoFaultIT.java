@@ -8,6 +8,8 @@ import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.source.MongoServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -82,8 +84,15 @@ class MongoFaultIT {
     }
 
     @Test
-    void removesRowsOfDroppedDatabaseAndReplicatesItsReplacement() throws IOException {
+    void removesRowsOfDroppedDatabaseOnceConfirmedAndReplicatesItsReplacement() throws IOException {
         server.getClient().getDatabase(DATABASE).drop();
+        cluster.getAdmin()
+                .waitForStatus(
+                        Duration.ofMinutes(2),
+                        status -> status.at("/streams/0/reasonCode").asText().equals("SOURCE_EMPTY"));
+        tablet.waitForValues(PART_COUNT, "2");
+
+        cluster.getAdmin().sendRequest("POST", "/admin/source/confirm-resnapshot", Map.of("database", DATABASE));
         tablet.waitForValues(PART_COUNT, "0");
 
         example.seedSource();

@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.raft.RaftError;
 import io.sentinelsync.cluster.raft.ReplicatedLog;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ObservedRequest;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -233,6 +234,11 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     @Override
     public void releaseChunk(ChunkDigest digest) {
         scans.releaseChunk(digest);
+    }
+
+    @Override
+    public void avoidWorker(NodeId worker) {
+        scans.avoidWorker(worker);
     }
 
     @Override

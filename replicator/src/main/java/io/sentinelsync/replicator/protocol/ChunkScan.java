@@ -7,6 +7,7 @@ import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkComparison.Difference;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The request is sent at a sentinel event, the low watermark, and the chunk must come from a server that has reached it.
  * The chunk is held until a barrier that was requested after the read arrives. A key that no event has touched since the low
  * watermark therefore has the chunk's value at the stream's position, and a touched key already has its latest value.
+ *
+ * <p>The sentinel that the worker read with the chunk must also arrive as an event before that barrier. Its nonce is random,
+ * so this proves that the worker read the stream's own database and history, which a counter alone does not.
  */
 final class ChunkScan {
     /** Rows in many buckets can make a page thousands of times larger, so a merge stops at this multiple of its size. */
@@ -42,6 +47,7 @@ final class ChunkScan {
     private final Set<Bytes> touchedKeys = new HashSet<>();
     private Phase phase = Phase.READING;
     private @Nullable ChunkDigest digest;
+    private @Nullable SentinelId unconfirmedSentinel;
     private long barrierIndex;
     private Bytes start = Bytes.EMPTY;
     private Bytes end = Bytes.EMPTY;
@@ -82,10 +88,29 @@ final class ChunkScan {
     void holdDigest(ChunkDigest received, long releaseBarrierIndex) {
         phase = Phase.RECEIVED;
         digest = received;
+        unconfirmedSentinel = SentinelDocument.parseId(received.sentinel());
         barrierIndex = releaseBarrierIndex;
         start = PendingRanges.getStartKey(received.range());
         end = received.getEndKey();
         touchedKeys.removeIf(key -> !containsKey(key));
+    }
+
+    /** Returns whether the stream has yet to receive the sentinel that the worker read. */
+    boolean awaitsSentinel() {
+        return phase == Phase.READING || unconfirmedSentinel != null;
+    }
+
+    /**
+     * Returns false if the chunk is from another database or history.
+     *
+     * @param events the stream's sentinel events since the low watermark, by counter
+     */
+    boolean checkOrigin(NavigableMap<Long, SentinelId> events, BarrierScheduler barriers) {
+        SentinelId read = unconfirmedSentinel;
+        if (read != null && read.equals(events.get(read.counter()))) {
+            unconfirmedSentinel = null;
+        }
+        return unconfirmedSentinel == null || !barriers.isObserved(barrierIndex);
     }
 
     /** Returns the memory that a page takes if everything in it differs. */
@@ -135,7 +160,7 @@ final class ChunkScan {
     }
 
     boolean isMergeable(BarrierScheduler barriers) {
-        return phase == Phase.COMPARED && barriers.isObserved(barrierIndex);
+        return phase == Phase.COMPARED && !awaitsSentinel() && barriers.isObserved(barrierIndex);
     }
 
     /** Returns whether the last page had any document, in the index or in the source. */

@@ -1,11 +1,13 @@
 package io.sentinelsync.replicator.protocol;
 
 import com.google.common.primitives.Ints;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkScan.Phase;
+import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelId;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +15,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,9 @@ final class ChunkScheduler {
 
     /** By channel, the oldest first. */
     private final Map<Integer, ChunkScan> scans = new LinkedHashMap<>();
+
+    /** The sentinel events by counter, since the oldest low watermark of a scan that awaits one. */
+    private final NavigableMap<Long, SentinelId> sentinelEvents = new TreeMap<>();
 
     private long lastScanId;
     private long digestBytesPerDocument = 64;
@@ -90,19 +97,46 @@ final class ChunkScheduler {
         }
     }
 
+    /** Discards each chunk whose barrier has arrived although the sentinel that its worker read has not. */
+    void observeSentinel(SentinelId sentinel, long nowNanos) {
+        sentinelEvents.put(sentinel.counter(), sentinel);
+        long oldestCounter = sentinel.counter();
+        for (ChunkScan scan : List.copyOf(scans.values())) {
+            if (!scan.checkOrigin(sentinelEvents, barriers)) {
+                rejectForeignChunk(scan, nowNanos);
+            } else if (scan.awaitsSentinel()) {
+                oldestCounter = Math.min(oldestCounter, scan.getLowWatermark().counter());
+            }
+        }
+        sentinelEvents.headMap(oldestCounter).clear();
+        // After a restore from backup, the higher counters belong to the history that it undid.
+        sentinelEvents.tailMap(sentinel.counter(), false).clear();
+    }
+
+    private void rejectForeignChunk(ChunkScan scan, long nowNanos) {
+        NodeId worker = scan.getDigest().worker();
+        String message = """
+                The scan worker on node %s read a sentinel that the stream's change stream does not contain, so its rows \
+                are discarded. Remedy: check source.uri and source.database on that node.\
+                """.formatted(worker);
+        failures.recordFailure(new ServiceException(SentinelError.SOURCE_MISMATCH, message), nowNanos);
+        effects.avoidWorker(worker);
+        discardScan(scan);
+    }
+
     /** {@code digest} is null if the worker started no read in time. The next request then has a newer low watermark. */
     void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {
         ChunkScan scan = findScan(scanId);
-        if (scan != null
-                && digest != null
-                && scan.isOffered(digest)
-                && failures.checkFreshness(digest.parseSentinel(), scan.getLowWatermark(), nowNanos)) {
-            ranges.splitAt(digest.range());
-            scan.holdDigest(digest, barriers.requestBarrier());
-            if (digest.scannedCount() > 0) {
-                digestBytesPerDocument = Math.max(8, digest.entries().length() / digest.scannedCount());
+        if (scan != null && digest != null && scan.isOffered(digest)) {
+            if (failures.checkFreshness(digest.parseSentinel(), scan.getLowWatermark(), nowNanos)) {
+                ranges.splitAt(digest.range());
+                scan.holdDigest(digest, barriers.requestBarrier());
+                if (digest.scannedCount() > 0) {
+                    digestBytesPerDocument = Math.max(8, digest.entries().length() / digest.scannedCount());
+                }
+                return;
             }
-            return;
+            effects.avoidWorker(digest.worker());
         }
         if (digest != null) {
             effects.releaseChunk(digest);

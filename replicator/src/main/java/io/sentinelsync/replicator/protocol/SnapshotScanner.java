@@ -143,6 +143,10 @@ final class SnapshotScanner {
         chunks.observeChange(document);
     }
 
+    void observeSentinel(SentinelId sentinel, long nowNanos) {
+        chunks.observeSentinel(sentinel, nowNanos);
+    }
+
     void pollIfDue(SentinelId lastSentinel, long nowNanos) {
         if (pendingPoll == null
                 && nowNanos - nextPollNanos >= 0

@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.log.Reason;
 import java.util.Set;
@@ -36,6 +37,9 @@ public interface StreamEffects {
 
     /** Tells the worker that nobody will fetch the rows of {@code digest}. */
     void releaseChunk(ChunkDigest digest);
+
+    /** Sends the next requests to other workers, because a read of {@code worker} was stale or from another database. */
+    void avoidWorker(NodeId worker);
 
     /** Returns whether the feature level allows compressed entries, and a scan plan with channels. */
     boolean hasFeatureLevel2();

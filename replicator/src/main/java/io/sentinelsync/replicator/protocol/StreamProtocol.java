@@ -348,6 +348,7 @@ public final class StreamProtocol {
         if (isOwnBarrier) {
             barriers.markObserved(nowNanos);
         }
+        scanner.observeSentinel(sentinel.getId(), nowNanos);
         if (!position.hasPosition()) {
             return;
         }

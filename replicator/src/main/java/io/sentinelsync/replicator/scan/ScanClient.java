@@ -33,7 +33,7 @@ public final class ScanClient {
     private static final Duration MIN_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_TIMEOUT = Duration.ofMinutes(10);
 
-    /** A worker can be alive but cut off from the source, or unaware of a new stream. */
+    /** A worker can be alive but cut off from the source, connected to a lagging server, or unaware of a new stream. */
     private static final long AVOIDANCE_NANOS = SECONDS.toNanos(3);
 
     private final StreamId streamId;
@@ -82,6 +82,10 @@ public final class ScanClient {
         readRows(digest, new BitSet(), true);
     }
 
+    public synchronized void avoidWorker(NodeId worker) {
+        failedAtNanos.put(worker, environment.getNanos());
+    }
+
     /** Returns the worker for {@code channel}, or the next one that is alive and has not just failed. */
     synchronized NodeId selectWorker(int channel) {
         List<NodeId> workers = environment.sharesScans() ? environment.listWorkers() : List.of();
@@ -123,7 +127,7 @@ public final class ScanClient {
 
     private synchronized void recordFailure(NodeId worker, Throwable failure, Duration callTimeout) {
         if (!ServiceException.hasCode(failure, ReplicatorError.SCAN_ROWS_EXPIRED)) {
-            failedAtNanos.put(worker, environment.getNanos());
+            avoidWorker(worker);
         }
         if (ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
             timeout = Comparators.max(timeout, Comparators.min(MAX_TIMEOUT, callTimeout.multipliedBy(2)));

@@ -11,6 +11,7 @@ import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.rules.BucketRow;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.DocumentKey;
@@ -87,7 +88,7 @@ class ChunkScanTest {
                 .toList();
         return new EncodedChunk(
                 COLLECTION,
-                new Chunk(null, documents, KeyRange.ALL, null),
+                new Chunk(new SentinelDocument(1, 1, 1, List.of(), List.of()).toBytes(), documents, KeyRange.ALL, null),
                 new DocumentEvaluator((collection, bson) -> rows, null, null));
     }
 

@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.simulation;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.Operation;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
@@ -204,6 +205,11 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     @Override
     public void releaseChunk(ChunkDigest digest) {
         scans.releaseChunk(digest);
+    }
+
+    @Override
+    public void avoidWorker(NodeId worker) {
+        scans.avoidWorker(worker);
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Runs the production {@link ScanWorker} on the model source and the simulated network. */
 final class ModelWorker implements ScanWorker.ChunkSource {
@@ -43,6 +44,9 @@ final class ModelWorker implements ScanWorker.ChunkSource {
     long filteredReadCount;
     long sentDocumentCount;
     boolean isCutOffFromSource;
+
+    /** Replaces what this worker reads from the source. */
+    UnaryOperator<Chunk> chunkTransform = chunk -> chunk;
 
     /** Runs when a leader asks for rows, before the worker handles the call. */
     Runnable beforeRowsRead = () -> {};
@@ -103,7 +107,8 @@ final class ModelWorker implements ScanWorker.ChunkSource {
                     if (isCutOffFromSource) {
                         throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The node cannot reach the source.");
                     }
-                    return introduceDefect(streams, range, simulation.source.readChunk(range, maxDocumentCount));
+                    return introduceDefect(
+                            streams, range, chunkTransform.apply(simulation.source.readChunk(range, maxDocumentCount)));
                 })
                 .thenApplyAsync(chunk -> chunk, task -> reader.scheduleTask(simulation.chunkDelay.toNanos(), task));
     }

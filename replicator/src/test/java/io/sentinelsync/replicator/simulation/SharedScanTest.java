@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.WorkerLimits;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.SourceError;
 import java.time.Duration;
 import java.util.List;
@@ -119,13 +123,14 @@ class SharedScanTest extends ScenarioTestBase {
         assertThat(listNewOperations()).isEmpty();
     }
 
+    /** The reused chunk's sentinel is from the history that the restore undid, so it never arrives as an event. */
     @Test
-    void findsWorkerThatReusesEarlierRead() {
+    void refusesChunkOfWorkerThatReusesEarlierRead() {
         simulation.defect = Defect.WORKER_REUSES_EARLIER_READ;
 
-        assertThatThrownBy(this::restoreAfterRead)
-                .isInstanceOf(PromiseChecker.Violation.class)
-                .hasMessageStartingWith("P2");
+        restoreAfterRead();
+
+        assertThat(listNewOperations()).isEmpty();
     }
 
     @ParameterizedTest
@@ -165,6 +170,36 @@ class SharedScanTest extends ScenarioTestBase {
         changeDocumentsUnseen();
 
         assertResnapshotsOnce(SourceError.RESUME_TOKEN_REJECTED);
+    }
+
+    @Test
+    void replacesWorkerWhoseReadsAreStale() {
+        Bytes staleSentinel = source.getLastCommit().sentinel;
+        simulation.workers.get(1).chunkTransform =
+                chunk -> new Chunk(staleSentinel, chunk.documents(), chunk.coveredRange(), chunk.remainingRange());
+
+        changeDocumentsUnseen();
+
+        assertResnapshotsOnce(SourceError.RESUME_TOKEN_REJECTED);
+        assertThat(simulation.workers.get(1).reads).isNotEmpty();
+    }
+
+    /** The other database has no documents, and a sentinel of the same epoch that is recent enough for every request. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 1000})
+    void acceptsNoChunkOfWorkerThatReadsAnotherDatabase(long counterLead) {
+        simulation.workers.get(1).chunkTransform = chunk -> {
+            SentinelId own = SentinelDocument.parseId(chunk.sentinel());
+            var foreign =
+                    new SentinelDocument(own.epoch(), own.counter() + counterLead, ~own.nonce(), List.of(), List.of());
+            return new Chunk(foreign.toBytes(), List.of(), chunk.coveredRange(), chunk.remainingRange());
+        };
+
+        changeDocumentsUnseen();
+
+        assertResnapshotsOnce(SourceError.RESUME_TOKEN_REJECTED);
+        assertThat(simulation.workers.get(1).reads).isNotEmpty();
+        assertThat(listNewOperations()).containsExactlyInAnyOrder("REMOVE owner0 3", "PUT owner0 90");
     }
 
     @Test

@@ -25,6 +25,7 @@ final class OwnershipGuard {
     private final Metadata metadata;
     private final EventLog eventLog;
     private final SentinelOwner owner;
+    private final DatabaseCheck databaseCheck;
 
     @GuardedBy("this")
     private @Nullable ServiceException refusal;
@@ -32,9 +33,19 @@ final class OwnershipGuard {
     @GuardedBy("this")
     private boolean hasReadSentinel;
 
-    private volatile boolean hasFailedRead;
+    private volatile @Nullable ServiceException readFailure;
 
     OwnershipGuard(SentinelStore store, Metadata metadata, EventLog eventLog, SentinelOwner owner) {
+        this(store, metadata, eventLog, owner, new DatabaseCheck() {});
+    }
+
+    OwnershipGuard(
+            SentinelStore store,
+            Metadata metadata,
+            EventLog eventLog,
+            SentinelOwner owner,
+            DatabaseCheck databaseCheck) {
+        this.databaseCheck = databaseCheck;
         this.store = store;
         this.metadata = metadata;
         this.eventLog = eventLog;
@@ -45,18 +56,28 @@ final class OwnershipGuard {
         return owner;
     }
 
-    synchronized Optional<ServiceException> findRefusal() {
+    Optional<ServiceException> findRefusal() {
+        return findOwnerRefusal().or(databaseCheck::findRefusal);
+    }
+
+    /** Returns the refusal of a sentinel that another cluster or a later release wrote, which a takeover ends. */
+    synchronized Optional<ServiceException> findOwnerRefusal() {
         return Optional.ofNullable(refusal);
+    }
+
+    /** Returns the failure of the last read of the sentinel, unless that read succeeded. */
+    Optional<ServiceException> findReadFailure() {
+        return Optional.ofNullable(readFailure);
     }
 
     /** Returns whether this node has read the sentinel and found no reason to refuse the source. */
     synchronized boolean isVerified() {
-        return hasReadSentinel && refusal == null;
+        return hasReadSentinel && readFailure == null && findRefusal().isEmpty();
     }
 
     /** Returns whether the first read of the sentinel has neither succeeded nor failed. */
     synchronized boolean isFirstReadPending() {
-        return !hasReadSentinel && !hasFailedRead;
+        return !hasReadSentinel && readFailure == null;
     }
 
     /** Reports that this node has just written a sentinel that names its cluster. */
@@ -65,9 +86,12 @@ final class OwnershipGuard {
     }
 
     void throwIfRefused() {
-        findRefusal().ifPresent(cause -> {
-            throw new ServiceException(cause::getCode, cause.getMessage());
-        });
+        findRefusal().ifPresent(OwnershipGuard::throwCopy);
+    }
+
+    /** Throws the refusal that a takeover would not end. */
+    void throwIfDatabaseRefused() {
+        databaseCheck.findRefusal().ifPresent(OwnershipGuard::throwCopy);
     }
 
     /** Reads the sentinel and updates the refusal. A failed read changes nothing. Blocks. */
@@ -75,7 +99,6 @@ final class OwnershipGuard {
         try {
             readSentinel();
         } catch (RuntimeException e) {
-            hasFailedRead = true;
             LOG.debug("Cannot read the owner of the sentinel", e);
         }
     }
@@ -83,7 +106,14 @@ final class OwnershipGuard {
     /** Reads the sentinel, updates the refusal and returns what it has read. Blocks. */
     @Nullable
     Bytes readSentinel() {
-        Bytes sentinel = store.readSentinel();
+        Bytes sentinel;
+        try {
+            sentinel = store.readSentinel();
+            readFailure = null;
+        } catch (RuntimeException e) {
+            readFailure = ServiceException.from(e);
+            throw e;
+        }
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
         if (epoch.epoch() == 0) {
             epoch = SentinelEpoch.readFrom(metadata.readLatest().join());
@@ -92,7 +122,14 @@ final class OwnershipGuard {
         if (updateRefusal(found, owner.isNamedBy(sentinel)) && found != null) {
             eventLog.recordEvent(found::getCode, null, found.getMessage());
         }
+        if (findOwnerRefusal().isEmpty()) {
+            databaseCheck.inspectSentinel(sentinel);
+        }
         return sentinel;
+    }
+
+    private static void throwCopy(ServiceException cause) {
+        throw new ServiceException(cause::getCode, cause.getMessage());
     }
 
     /** Returns whether the node was not refused before. */

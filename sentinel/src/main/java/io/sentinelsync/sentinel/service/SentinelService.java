@@ -22,23 +22,25 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.sentinel.protocol.WriterRouter;
 import io.sentinelsync.sentinel.protocol.WriterRouter.Submission;
 import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Sends this node's stamps to the sentinel writer, and acts as the writer for any node that selects it. */
@@ -49,7 +51,10 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     private final ClusterContext context;
     private final SentinelSettings settings;
     private final SentinelStore store;
+    private final SourceViews views;
+    private final DatabaseGuard database;
     private final OwnershipGuard guard;
+    private final SourceProbe probe;
     private final SentinelUpdater updater;
     private final SentinelWriter writer;
     private final SentinelWriter standby;
@@ -60,15 +65,23 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     private final Metadata.Subscription subscription;
     private final ScheduledFuture<?> heartbeatTask;
-    private final ScheduledExecutorService guardExecutor =
-            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("sentinel-owner"));
+    private final ExecutorService viewPool =
+            Executors.newFixedThreadPool(2, DaemonThreads.createFactory("sentinel-view-%d"));
 
-    private SentinelService(ClusterContext context, SentinelStore store, SentinelSettings settings) {
+    private SentinelService(
+            ClusterContext context,
+            SentinelStore store,
+            SourceAddress address,
+            DataLossCheck dataLossCheck,
+            SentinelSettings settings) {
         this.context = context;
         this.settings = settings;
         Metadata metadata = context.getMetadata();
         this.store = store;
-        guard = new OwnershipGuard(store, metadata, context.getEventLog(), new SentinelOwner(context.getClusterId()));
+        views = new SourceViews(context, store, address, viewPool);
+        database = new DatabaseGuard(context, store, address, views, dataLossCheck);
+        guard = new OwnershipGuard(
+                store, metadata, context.getEventLog(), new SentinelOwner(context.getClusterId()), database);
         updater = createUpdater();
         writer = startWriter(updater, new BumpScheduler(settings.getMinBumpInterval(), settings.maxStampsPerBump()));
         standby = startWriter(createUpdater(), settings.createStandbyScheduler());
@@ -79,20 +92,37 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                         () -> SentinelEpoch.readFrom(metadata.getSnapshot()).epoch())
                 .register(context.getMeterRegistry());
         Rpc rpc = context.getRpc();
-        rpc.register(SentinelMethods.SUBMIT, writer::submitStamps);
-        rpc.register(SentinelMethods.SUBMIT_OVERDUE, standby::submitStamps);
+        rpc.register(SentinelMethods.SUBMIT, stamps -> submitUnlessRefused(writer, stamps));
+        rpc.register(SentinelMethods.SUBMIT_OVERDUE, stamps -> submitUnlessRefused(standby, stamps));
         rpc.register(
                 SentinelMethods.HEARTBEAT,
-                request -> CompletableFuture.completedFuture(writer.isHealthy() && store.isReachable()));
+                request -> CompletableFuture.completedFuture(writer.isHealthy() && isSourceUsable()));
         subscription = metadata.subscribe(this::updateCandidates);
         long intervalNanos = settings.heartbeatInterval().toNanos();
         heartbeatTask = PeriodicTasks.scheduleTask(
                 rpc.getEventLoops(), this::sendHeartbeats, intervalNanos, intervalNanos, NANOSECONDS);
-        PeriodicTasks.scheduleTask(guardExecutor, this::pollOwner, 0, 1, TimeUnit.SECONDS);
+        probe = new SourceProbe(context, guard, database, this);
     }
 
-    public static SentinelService start(ClusterContext context, SentinelStore store, SentinelSettings settings) {
-        return new SentinelService(context, store, settings);
+    /** Blocks for a few seconds at most, and only if the metadata does not record {@code address}. */
+    public static SentinelService start(
+            ClusterContext context,
+            SentinelStore store,
+            SourceAddress address,
+            DataLossCheck dataLossCheck,
+            SentinelSettings settings) {
+        var service = new SentinelService(context, store, address, dataLossCheck, settings);
+        service.probe.start();
+        return service;
+    }
+
+    /** Returns a view of {@code source} that is unreachable, and fails every call, while this node is refused. */
+    public Source guardSource(Source source) {
+        return new GuardedSource(guard, this::isSourceUsable).createProxy(Source.class, source);
+    }
+
+    public SourceCommands createSourceCommands() {
+        return new SourceCommands(context, views);
     }
 
     @Override
@@ -121,14 +151,21 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         return guard.findRefusal();
     }
 
+    @Override
+    public Optional<ServiceException> findSourceProblem() {
+        return guard.findOwnerRefusal().or(this::findAccessFailure).or(database::findMismatch);
+    }
+
     /**
      * A cluster that has never written a sentinel may be about to be refused, so it awaits its first read. An outage
-     * of the source does not make a node unready.
+     * of the source, a rejected password or a hold does not make a node unready, because it can still serve clients.
      */
     @Override
     public boolean isReady() {
         return (hasEpoch() || !guard.isFirstReadPending())
-                && guard.findRefusal().isEmpty();
+                && guard.findOwnerRefusal().isEmpty()
+                && (database.findMismatch().isEmpty()
+                        || (database.isUndecided() && guard.findReadFailure().isPresent()));
     }
 
     /** Throws the {@link #findRefusal refusal}, if any. Blocks. */
@@ -146,6 +183,10 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
      * @param isForced whether to proceed although another cluster is writing the sentinel
      */
     public SentinelEpoch takeOverSource(SentinelEpoch exported, boolean isForced) {
+        // While another cluster owns the source, a node of a new cluster cannot show that its address is equivalent.
+        if (database.isUndecided()) {
+            database.claimNewCluster();
+        }
         return new SourceTakeover(store, context.getMetadata(), context.getEventLog(), guard)
                 .takeOverSource(exported, isForced);
     }
@@ -163,7 +204,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     @Override
     public void close() {
         heartbeatTask.cancel(false);
-        guardExecutor.shutdownNow();
+        probe.close();
+        viewPool.shutdownNow();
         subscription.close();
         writer.close();
         standby.close();
@@ -178,11 +220,23 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                 ownUpdater, scheduler, context.getEventLog(), context.getMeterRegistry(), context.getTraceLog());
     }
 
-    /** A verified node does not poll: every write of the sentinel is conditional on its owner. */
-    private void pollOwner() {
-        if (!guard.isVerified()) {
-            guard.refreshState();
-        }
+    /** A refusal makes the sender select another writer at once. */
+    private CompletableFuture<Duration> submitUnlessRefused(SentinelWriter target, List<Stamp> stamps) {
+        return guard.findRefusal()
+                .<CompletableFuture<Duration>>map(CompletableFuture::failedFuture)
+                .orElseGet(() -> target.submitStamps(stamps));
+    }
+
+    private boolean isSourceUsable() {
+        return store.isReachable()
+                && guard.findRefusal().isEmpty()
+                && findAccessFailure().isEmpty();
+    }
+
+    /** The driver's heartbeats do not authenticate, so only a read shows a wrong password. */
+    private Optional<ServiceException> findAccessFailure() {
+        return guard.findReadFailure()
+                .filter(failure -> SourceException.hasKind(failure, SourceException.Kind.MISCONFIGURED));
     }
 
     private boolean hasEpoch() {

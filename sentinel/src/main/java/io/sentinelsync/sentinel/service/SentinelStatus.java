@@ -8,13 +8,13 @@ public interface SentinelStatus {
     /** Returns the number of bumps that this node has written. */
     long getBumpCount();
 
-    /** Returns why this node must not use the source. */
-    default Optional<ServiceException> findRefusal() {
+    /** Returns why this node does not use the source, unless the cause is an outage or concerns the whole cluster. */
+    default Optional<ServiceException> findSourceProblem() {
         return Optional.empty();
     }
 
     /** Returns whether this node may serve clients. */
     default boolean isReady() {
-        return findRefusal().isEmpty();
+        return findSourceProblem().isEmpty();
     }
 }

@@ -68,7 +68,8 @@ final class SourceTakeover {
         Bytes initial = store.readSentinel();
         waitForOwner.run();
         Bytes observed = guard.readSentinel();
-        if (!isForced && guard.findRefusal().isPresent() && !Objects.equals(initial, observed)) {
+        guard.throwIfDatabaseRefused();
+        if (!isForced && guard.findOwnerRefusal().isPresent() && !Objects.equals(initial, observed)) {
             throw new ServiceException(SentinelError.SOURCE_OWNED, """
                     Another cluster is running on the source database: it wrote the sentinel in the last %d s. Nothing \
                     was changed. Remedy: check source.uri and source.database, or stop that cluster. `sentinel-sync \
@@ -93,7 +94,7 @@ final class SourceTakeover {
                 .join());
         SentinelOwner owner = guard.getOwner();
         // A sentinel writer installs the epoch, unless the guard stops it. It then finds this write and records it.
-        if (guard.findRefusal().isPresent()) {
+        if (guard.findOwnerRefusal().isPresent()) {
             var document = new SentinelDocument(
                     next.epoch(), next.floor(), ThreadLocalRandom.current().nextLong(), List.of(), List.of());
             if (!store.replaceSentinel(observed, owner.addName(document.toBsonDocument()))

@@ -40,7 +40,7 @@ final class FakeSentinelStore implements SentinelStore {
         }
     }
 
-    private final Database database;
+    volatile Database database;
     volatile Runnable beforeWrite = () -> {};
     volatile Runnable afterBump = () -> {};
     volatile boolean reachable = true;
@@ -57,7 +57,8 @@ final class FakeSentinelStore implements SentinelStore {
     @Override
     public OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
         beforeWrite.run();
-        synchronized (database) {
+        Database connected = database;
+        synchronized (connected) {
             if (!(SentinelDocument.parse(readSentinel()) instanceof SentinelDocument current)
                     || current.epoch() != epoch
                     || current.counter() < minCounter
@@ -71,7 +72,7 @@ final class FakeSentinelStore implements SentinelStore {
                     .append(COUNTER_FIELD, new BsonInt64(current.counter() + 1))
                     .append(COMPLEMENT_FIELD, new BsonInt64(-current.counter() - 1));
             next.putAll(fields);
-            database.writeSentinel(next);
+            connected.writeSentinel(next);
             afterBump.run();
             return OptionalLong.of(current.counter() + 1);
         }
@@ -80,13 +81,14 @@ final class FakeSentinelStore implements SentinelStore {
     @Override
     public boolean replaceSentinel(Bytes expected, BsonDocument replacement) {
         beforeWrite.run();
-        synchronized (database) {
+        Database connected = database;
+        synchronized (connected) {
             Bytes current = readSentinel();
             boolean matches = (current == null) == (expected == null)
                     && SentinelDocument.parse(current).epoch()
                             == SentinelDocument.parse(expected).epoch();
             if (matches) {
-                database.writeSentinel(replacement);
+                connected.writeSentinel(replacement);
             }
             return matches;
         }

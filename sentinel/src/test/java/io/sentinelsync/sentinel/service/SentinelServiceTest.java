@@ -13,15 +13,18 @@ import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,7 @@ class SentinelServiceTest {
     private final FakeSentinelStore.Database database = new FakeSentinelStore.Database();
     private final FakeMetadata metadata = new FakeMetadata();
     private final CompletableFuture<Boolean> faultEnd = new CompletableFuture<>();
+    private volatile boolean usesLiveness;
     private final List<Node> nodes = Stream.of("a", "b", "c").map(Node::new).toList();
     private final Node preferredWriter = nodes.get(0);
     private final Node requester = nodes.get(2);
@@ -136,6 +140,29 @@ class SentinelServiceTest {
         assertThat(database.getLastEvent().epoch()).isEqualTo(1);
     }
 
+    @Test
+    void refusesNodeThatMissesSentinelWhichItsPeersRead() {
+        confirmRequest(1);
+        usesLiveness = true;
+        // The node's host name now resolves to an empty server.
+        var emptyDatabase = new FakeSentinelStore.Database();
+        preferredWriter.store.database = emptyDatabase;
+
+        confirmRequest(2);
+        await().atMost(TIMEOUT)
+                .until(() -> preferredWriter.service.findSourceProblem().isPresent());
+
+        assertThat(preferredWriter.service.findSourceProblem().orElseThrow())
+                .hasMessageContaining("nodes=[b, c] read it");
+        confirmRequest(3);
+        assertThat(database.getLastEvent().epoch()).isEqualTo(1);
+        assertThat(emptyDatabase.getSentinel()).isNull();
+
+        preferredWriter.store.database = database;
+        await().atMost(TIMEOUT)
+                .until(() -> preferredWriter.service.findRefusal().isEmpty());
+    }
+
     private void confirmRequest(long nonce) {
         requester.service.requestCheckpoint("default", 1, nonce);
         await().atMost(TIMEOUT).until(() -> getWrittenNonces().contains(nonce));
@@ -163,14 +190,20 @@ class SentinelServiceTest {
             var context = new FakeClusterContext(
                     id,
                     metadata,
-                    nodeId -> fail("The sentinel service must use its own heartbeats"),
+                    nodeId -> usesLiveness
+                            || Assertions.<Boolean>fail("The sentinel service must use its own heartbeats"),
                     false,
                     code -> {},
                     failure -> fail("A fatal error was reported", failure));
             rpc = context.getRpc();
             NodeRecord record = NodeRecord.createActive(id, rpc.getAddress(), "zone", Set.of(Role.values()));
             metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
-            service = SentinelService.start(context, store, SentinelSettings.createDefault());
+            service = SentinelService.start(
+                    context,
+                    store,
+                    new SourceAddress(List.of("source"), "app"),
+                    Optional::empty,
+                    SentinelSettings.createDefault());
         }
 
         void stopNode() {

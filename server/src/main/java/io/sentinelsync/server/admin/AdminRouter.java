@@ -40,7 +40,13 @@ public final class AdminRouter {
                             ClusterError.METADATA_RESTORE_REFUSED),
             401, List.of(ServerError.UNAUTHORIZED),
             404, List.of(ServerError.NOT_FOUND, ClusterError.NODE_NOT_FOUND),
-            409, List.of(ServerError.MIGRATION_CONFLICT, SentinelError.SOURCE_OWNED, ClusterError.NODE_REMOVAL_REFUSED),
+            409,
+                    List.of(
+                            ServerError.MIGRATION_CONFLICT,
+                            SentinelError.SOURCE_OWNED,
+                            SentinelError.SOURCE_MISMATCH,
+                            SentinelError.SOURCE_EMPTY,
+                            ClusterError.NODE_REMOVAL_REFUSED),
             500, List.of(CoreError.INTERNAL_ERROR));
 
     /** A handler's result that is not JSON. */

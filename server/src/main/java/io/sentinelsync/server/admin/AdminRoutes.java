@@ -16,6 +16,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.replicator.ReplicatorClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.service.SentinelService;
+import io.sentinelsync.sentinel.service.SourceCommands;
 import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.admin.AdminRouter.Response;
 import io.sentinelsync.server.migration.CheckpointFloors;
@@ -36,6 +37,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** The routes of the admin port, which docs/admin-api.md describes. */
 public final class AdminRoutes {
     record TakeoverOptions(boolean force) {}
+
+    record SourceMove(String to) {}
+
+    record ResnapshotConfirmation(String database) {}
 
     private final AdminRouter router;
 
@@ -169,6 +174,18 @@ public final class AdminRoutes {
                 "GET /admin/metadata", request -> new Response(200, "application/json", restore.createExport()));
         router.addRoute(
                 "PUT /admin/metadata", request -> Map.of("restoredRuleSets", restore.restoreExport(request.body())));
+        SourceCommands source = sentinel.createSourceCommands();
+        router.addRoute(
+                "POST /admin/source/move",
+                request -> Map.of(
+                        "message",
+                        source.moveSource(request.decodeBody(SourceMove.class).to())));
+        router.addRoute(
+                "POST /admin/source/confirm-resnapshot",
+                request -> Map.of(
+                        "message",
+                        source.confirmResnapshot(
+                                request.decodeBody(ResnapshotConfirmation.class).database())));
         router.addRoute(
                 "POST /admin/take-over",
                 request -> sentinel.takeOverSource(

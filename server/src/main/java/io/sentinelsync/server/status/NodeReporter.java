@@ -109,7 +109,7 @@ public final class NodeReporter implements AutoCloseable {
                 dataDirectory.getUsableSpace(),
                 countRecoveringLogs(),
                 gateway == null ? null : gateway.getStatistics(),
-                sentinel.findRefusal()
+                sentinel.findSourceProblem()
                         .map(cause -> cause.getCode() + ": " + cause.getMessage())
                         .orElse(null),
                 dataDirectory.getTotalSpace(),

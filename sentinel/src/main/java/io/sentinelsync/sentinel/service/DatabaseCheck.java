@@ -1,0 +1,17 @@
+package io.sentinelsync.sentinel.service;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether this node's source is the database that its cluster replicates. Thread-safe. */
+interface DatabaseCheck {
+    /** Returns why this node must not use its source. Does not block. */
+    default Optional<ServiceException> findRefusal() {
+        return Optional.empty();
+    }
+
+    /** Updates the refusal after a read that returned {@code sentinel}, which no other cluster owns. Blocks. */
+    default void inspectSentinel(@Nullable Bytes sentinel) {}
+}

@@ -1,0 +1,237 @@
+package io.sentinelsync.sentinel.service;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Lists;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.protocol.SourceElection;
+import io.sentinelsync.source.SentinelStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets this node use its source only at an address that the {@link SourceRecord} has. A node with another address writes
+ * nothing there. If the cluster's sentinel advances there all the same, the other nodes are writing it, so the address
+ * is another route to their database and the node records it. The sentinel of a copy never advances. Thread-safe.
+ */
+final class DatabaseGuard implements DatabaseCheck {
+    private final ClusterContext context;
+    private final Metadata metadata;
+    private final SentinelStore store;
+    private final SourceAddress address;
+    private final SourceViews views;
+    private final DataLossCheck dataLossCheck;
+
+    /** The first of the cluster's sentinels that this node read at an address that is not recorded. */
+    private volatile @Nullable SentinelId firstSentinel;
+
+    /** The peers that read the cluster's sentinel while this node finds none. */
+    private volatile List<NodeId> contradictingPeers = List.of();
+
+    DatabaseGuard(
+            ClusterContext context,
+            SentinelStore store,
+            SourceAddress address,
+            SourceViews views,
+            DataLossCheck dataLossCheck) {
+        this.context = context;
+        this.store = store;
+        this.address = address;
+        this.views = views;
+        this.dataLossCheck = dataLossCheck;
+        metadata = context.getMetadata();
+    }
+
+    @Override
+    public Optional<ServiceException> findRefusal() {
+        return findMismatch()
+                .or(() -> Optional.ofNullable(getRecord().holdReason()).map(this::createHoldError));
+    }
+
+    /** Returns the refusal if this node's configuration or network is its cause. */
+    Optional<ServiceException> findMismatch() {
+        SourceRecord record = getRecord();
+        if (!record.hasAddress(address)) {
+            String cause = record.addresses().isEmpty()
+                    ? "it has not seen the other nodes write the sentinel there"
+                    : "the cluster replicates " + record.listAddresses();
+            return Optional.of(
+                    new ServiceException(SentinelError.SOURCE_MISMATCH, """
+                    This node is configured with source=%s, but %s. It neither reads nor writes that database. Remedy: \
+                    correct source.uri and source.database, and restart the node. If the database has moved, configure \
+                    every node for it and run `sentinel-sync cluster move-source --to %s`.\
+                    """.formatted(address, cause, address)));
+        }
+        List<NodeId> peers = contradictingPeers;
+        return peers.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new ServiceException(SentinelError.SOURCE_MISMATCH, """
+                        This node finds no sentinel at source=%s, but nodes=%s read it. It neither reads nor writes \
+                        that database. Remedy: check which servers the hosts of source.uri resolve to on this node.\
+                        """.formatted(address, peers)));
+    }
+
+    /** Returns whether the address is not recorded, but could become so once other nodes start or write the sentinel. */
+    boolean isUndecided() {
+        SourceRecord record = getRecord();
+        return !record.hasAddress(address) && record.allowsName(address);
+    }
+
+    /** Records this node's address if the cluster is new and selects it, or if another node has recorded it. Blocks. */
+    void registerAddress() {
+        SourceRecord record = getRecord();
+        if (record.hasAddress(address)) {
+            // Otherwise the record would keep this node's previous address, or lose this one with the other node.
+            if (!address.equals(record.addresses().get(context.getNodeId().value()))) {
+                addAddress(latest -> latest.hasAddress(address));
+            }
+        } else if (isNewCluster(metadata.getSnapshot())
+                && SourceElection.selectForNewCluster(views.collectAddresses()).namesSameDatabase(address)) {
+            claimNewCluster();
+        }
+    }
+
+    /** Makes this node's address the only recorded one, unless the cluster has ever had an epoch. Blocks. */
+    void claimNewCluster() {
+        metadata.update((snapshot, changes) -> {
+                    if (isNewCluster(snapshot)
+                            && !SourceRecord.readFrom(snapshot).hasAddress(address)) {
+                        changes.put(SourceRecord.KEY, SourceRecord.createFor(context.getNodeId(), address));
+                    }
+                })
+                .join();
+    }
+
+    @Override
+    public void inspectSentinel(@Nullable Bytes sentinel) {
+        if (isUndecided()) {
+            verifyAddress(sentinel);
+        } else if (sentinel != null) {
+            contradictingPeers = List.of();
+        } else if (getRecord().hasAddress(address) && getRecord().holdReason() == null) {
+            inspectMissingSentinel();
+        }
+    }
+
+    private void verifyAddress(@Nullable Bytes sentinel) {
+        SentinelId current = views.findOwnId(sentinel);
+        SentinelId first = firstSentinel;
+        if (current == null) {
+            return;
+        }
+        if (first == null) {
+            firstSentinel = current;
+        }
+        if (first != null && current.counter() > first.counter()) {
+            // A move of the source starts an epoch, so a sentinel from before it proves nothing.
+            addAddress(latest -> latest.allowsName(address), current.epoch());
+        } else if (getRecord().addresses().isEmpty() && isSelectedAfterUpgrade(sentinel)) {
+            addAddress(latest -> latest.addresses().isEmpty());
+        }
+    }
+
+    private boolean isSelectedAfterUpgrade(@Nullable Bytes sentinel) {
+        Set<NodeId> dataNodes = metadata.getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(NodeRecord::holdsData)
+                .map(NodeRecord::id)
+                .collect(toSet());
+        Set<NodeId> liveNodes =
+                dataNodes.stream().filter(context.getLiveness()::isAlive).collect(toSet());
+        return SourceElection.selectAfterUpgrade(views.collectSentinels(sentinel), liveNodes, dataNodes)
+                .filter(address::namesSameDatabase)
+                .isPresent();
+    }
+
+    /** Refuses the source unless the sentinel may be repaired, which makes every stream re-snapshot. */
+    private void inspectMissingSentinel() {
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
+        SourceRecord record = getRecord();
+        if (!epoch.installed() && (epoch.epoch() <= 1 || epoch.epoch() == record.confirmedEpoch())) {
+            contradictingPeers = List.of();
+            return;
+        }
+        List<NodeId> peers = views.collectSentinels(null).entrySet().stream()
+                .filter(view -> view.getValue().sentinel() != null
+                        && record.hasAddress(view.getValue().address()))
+                .map(Map.Entry::getKey)
+                .toList();
+        // Another node can have repaired the sentinel since this node's first read.
+        boolean isMissing = store.readSentinel() == null;
+        contradictingPeers = isMissing ? peers : List.of();
+        if (isMissing && peers.isEmpty()) {
+            dataLossCheck.findDataLoss().ifPresent(reason -> holdRepair(record, reason));
+        }
+    }
+
+    /** The hold is stored, because it must outlast a restore that has written only a part of the documents. */
+    private void holdRepair(SourceRecord inspected, String reason) {
+        var isNewHold = new AtomicBoolean();
+        metadata.update((snapshot, changes) -> {
+                    SourceRecord latest = SourceRecord.readFrom(snapshot);
+                    isNewHold.set(latest.holdReason() == null
+                            && latest.confirmedEpoch() == inspected.confirmedEpoch()
+                            && latest.hasAddress(address));
+                    if (isNewHold.get()) {
+                        changes.put(SourceRecord.KEY, latest.withHold(reason));
+                    }
+                })
+                .join();
+        if (isNewHold.get()) {
+            context.getEventLog()
+                    .recordEvent(
+                            SentinelError.SOURCE_EMPTY,
+                            null,
+                            createHoldError(reason).getMessage());
+        }
+    }
+
+    private ServiceException createHoldError(String reason) {
+        return new ServiceException(
+                SentinelError.SOURCE_EMPTY, """
+                The sentinel and most documents have disappeared from database=%s. %s Replication has stopped, and \
+                clients keep their last checkpoint. Remedy: restore the database if the loss is unintended. Then run \
+                `sentinel-sync cluster confirm-resnapshot --database %s`.\
+                """.formatted(address.database(), reason, address.database()));
+    }
+
+    private void addAddress(Predicate<SourceRecord> condition) {
+        addAddress(condition, Long.MAX_VALUE);
+    }
+
+    /** Adds this node's address if the latest record satisfies {@code condition} and no epoch above {@code maxEpoch} exists. */
+    private void addAddress(Predicate<SourceRecord> condition, long maxEpoch) {
+        metadata.update((snapshot, changes) -> {
+                    SourceRecord latest = SourceRecord.readFrom(snapshot);
+                    if (condition.test(latest)
+                            && SentinelEpoch.readFrom(snapshot).epoch() <= maxEpoch) {
+                        List<NodeId> nodes = Lists.transform(snapshot.list(NodeRecord.TABLE), NodeRecord::id);
+                        changes.put(SourceRecord.KEY, latest.withAddress(context.getNodeId(), address, nodes));
+                    }
+                })
+                .join();
+    }
+
+    private SourceRecord getRecord() {
+        return SourceRecord.readFrom(metadata.getSnapshot());
+    }
+
+    private static boolean isNewCluster(MetadataSnapshot snapshot) {
+        return SentinelEpoch.readFrom(snapshot).epoch() == 0;
+    }
+}

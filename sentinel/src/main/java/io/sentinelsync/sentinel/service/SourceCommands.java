@@ -1,0 +1,105 @@
+package io.sentinelsync.sentinel.service;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.protocol.SourceView;
+import java.util.Map;
+import java.util.Set;
+
+/** The operator's changes of the {@link SourceRecord}. Each works on any node, blocks, and returns what it changed. */
+public final class SourceCommands {
+    private final ClusterContext context;
+    private final SourceViews views;
+
+    SourceCommands(ClusterContext context, SourceViews views) {
+        this.context = context;
+        this.views = views;
+    }
+
+    /**
+     * Makes {@code target}, as status prints it, the cluster's database. It starts an epoch, because nothing shows that
+     * the new database has every write that the streams have applied.
+     */
+    public String moveSource(String target) {
+        Map<NodeId, SourceAddress> addresses = Maps.transformValues(views.collectAddresses(), SourceView::address);
+        Map.Entry<NodeId, SourceAddress> configured = addresses.entrySet().stream()
+                .filter(node -> node.getValue().toString().equals(target))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "No running node is configured with source=%s. The nodes have %s. Nothing was changed."
+                                .formatted(target, addresses)));
+        SourceRecord previous =
+                SourceRecord.readFrom(context.getMetadata().readLatest().join());
+        if (previous.hasAddress(configured.getValue())) {
+            return "The cluster already replicates source=%s. Nothing was changed.".formatted(target);
+        }
+        // The refusal of one misconfigured node prints this command, which must not move a working cluster.
+        Set<NodeId> otherNodes = Maps.filterValues(
+                        addresses,
+                        address -> previous.hasAddress(address)
+                                || !address.database()
+                                        .equals(configured.getValue().database()))
+                .keySet();
+        if (!otherNodes.isEmpty()) {
+            throw new ServiceException(
+                    SentinelError.SOURCE_MISMATCH, """
+                    nodes=%s are not configured with source=%s. Nothing was changed. Remedy: if the database has \
+                    moved, configure and restart those nodes first. Otherwise correct the configuration of node %s.\
+                    """.formatted(otherNodes, target, configured.getKey()));
+        }
+        context.getMetadata()
+                .update((snapshot, changes) -> {
+                    startEpoch(snapshot, changes);
+                    changes.put(SourceRecord.KEY, SourceRecord.createFor(configured.getKey(), configured.getValue()));
+                })
+                .join();
+        return recordChange(
+                SentinelError.SOURCE_MOVED,
+                "The cluster now replicates source=%s instead of %s. Every stream re-snapshots."
+                        .formatted(target, previous.listAddresses()));
+    }
+
+    /** Ends the hold on {@code database}, however many documents it has. */
+    public String confirmResnapshot(String database) {
+        context.getMetadata()
+                .update((snapshot, changes) -> {
+                    SourceRecord record = SourceRecord.readFrom(snapshot);
+                    checkArgument(
+                            record.holdReason() != null, "No re-snapshot awaits confirmation. Nothing was changed.");
+                    checkArgument(
+                            record.listAddresses().get(0).database().equals(database),
+                            "The cluster replicates %s, not database=%s. Nothing was changed.",
+                            record.listAddresses(),
+                            database);
+                    changes.put(SourceRecord.KEY, record.withConfirmation(startEpoch(snapshot, changes)));
+                })
+                .join();
+        return recordChange(
+                SentinelError.RESNAPSHOT_CONFIRMED,
+                "Every stream re-snapshots from database=%s, and clients lose the rows that it lacks."
+                        .formatted(database));
+    }
+
+    private static long startEpoch(MetadataSnapshot snapshot, MetadataChanges changes) {
+        SentinelEpoch current = SentinelEpoch.readFrom(snapshot);
+        SentinelEpoch next = current.applyDamage(current.epoch());
+        changes.put(SentinelEpoch.KEY, next);
+        return next.epoch();
+    }
+
+    private String recordChange(ErrorCode code, String message) {
+        context.getEventLog().recordEvent(code, null, message);
+        return message;
+    }
+}

@@ -1,0 +1,116 @@
+package io.sentinelsync.sentinel.service;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Stopwatch;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelError;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the sentinel periodically, so that a node knows the state of its source even if none of its roles uses it. */
+final class SourceProbe implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceProbe.class);
+
+    /** How long a start waits for the verification of an address that is not recorded. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration STARTING_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REFUSED_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration VERIFIED_INTERVAL = Duration.ofSeconds(5);
+
+    /** No stream has this ID, so none takes a probe's barrier for its own. */
+    private static final StreamId PROBE_ID = new StreamId(3);
+
+    private final ClusterContext context;
+    private final OwnershipGuard guard;
+    private final DatabaseGuard database;
+    private final SentinelClient sentinel;
+    private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
+            1, DaemonThreads.createFactory("sentinel-probe"), new ThreadPoolExecutor.DiscardPolicy());
+    private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
+    private final Stopwatch uptime = Stopwatch.createStarted();
+
+    /** Repeated requests with one nonce are one stamp, so they do not accumulate while no node can write. */
+    private final long nonce = ThreadLocalRandom.current().nextLong();
+
+    /** Confined to the executor. */
+    private boolean isMismatchReported;
+
+    SourceProbe(ClusterContext context, OwnershipGuard guard, DatabaseGuard database, SentinelClient sentinel) {
+        this.context = context;
+        this.guard = guard;
+        this.database = database;
+        this.sentinel = sentinel;
+    }
+
+    /** Blocks until the node's address is decided, so that a correctly configured node does not start as a refused one. */
+    void start() {
+        completeStartupIfDecided();
+        executor.execute(this::runProbe);
+        startup.completeOnTimeout(false, START_TIMEOUT.toMillis(), MILLISECONDS).join();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void runProbe() {
+        try {
+            database.registerAddress();
+        } catch (RuntimeException e) {
+            LOG.debug("Cannot record the address of the source; the next probe retries.", e);
+        }
+        completeStartupIfDecided();
+        guard.refreshState();
+        completeStartupIfDecided();
+        // Without streams nothing else advances the sentinel. The first bump ends a new cluster's election of its
+        // database, so the other founders get time to start.
+        if (database.isUndecided() && (hasEpoch() || hasWaitedForFounders())) {
+            sentinel.requestBarrier(PROBE_ID, nonce);
+        }
+        Duration interval = STARTING_INTERVAL;
+        if (startup.isDone()) {
+            reportMismatch();
+            interval = guard.isVerified() ? VERIFIED_INTERVAL : REFUSED_INTERVAL;
+        }
+        executor.schedule(this::runProbe, interval.toMillis(), MILLISECONDS);
+    }
+
+    private void completeStartupIfDecided() {
+        if (!database.isUndecided()) {
+            startup.complete(true);
+        }
+    }
+
+    private boolean hasEpoch() {
+        return SentinelEpoch.readFrom(context.getMetadata().getSnapshot()).epoch() > 0;
+    }
+
+    private boolean hasWaitedForFounders() {
+        return uptime.elapsed().compareTo(START_TIMEOUT.dividedBy(2)) >= 0;
+    }
+
+    private void reportMismatch() {
+        Optional<ServiceException> mismatch = database.findMismatch();
+        if (mismatch.isPresent() && !isMismatchReported) {
+            context.getEventLog()
+                    .recordEvent(
+                            SentinelError.SOURCE_MISMATCH, null, mismatch.get().getMessage());
+        }
+        isMismatchReported = mismatch.isPresent();
+    }
+}
