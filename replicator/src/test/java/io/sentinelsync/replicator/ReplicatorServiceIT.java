@@ -14,6 +14,7 @@ import com.mongodb.client.model.Updates;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.TestCluster;
+import io.sentinelsync.cluster.feed.FeedError;
 import io.sentinelsync.cluster.feed.PartitionListener;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -23,6 +24,7 @@ import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.core.LogPosition;
 import io.sentinelsync.core.Operation;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.StreamState;
 import io.sentinelsync.source.MongoServer;
@@ -34,6 +36,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -275,7 +278,7 @@ class ReplicatorServiceIT {
     }
 
     @Test
-    void reportsHeadOfRecoveringLogForClientsWithoutData() {
+    void reportsHeadOfRecoveringLogOnceAllMembersHaveComparedLogs() {
         startStream(Long.MAX_VALUE);
         long checkpointId = waitForState(StreamState.STREAMING).checkpointId();
         nodes.values().forEach(ReplicatorNode::close);
@@ -285,8 +288,10 @@ class ReplicatorServiceIT {
         nodes.values().forEach(node -> node.isSourceReachable = false);
         waitForStatus(status -> status.checkpointId() >= checkpointId);
 
-        assertThat(nodes.get(0).feeds.readUnverifiedHead(STREAM_ID).join().checkpointId())
-                .isGreaterThanOrEqualTo(checkpointId);
+        StreamHead head = await().atMost(TestCluster.TIMEOUT)
+                .ignoreExceptionsMatching(failure -> ServiceException.hasCode(failure, FeedError.FEED_UNAVAILABLE))
+                .until(() -> nodes.get(0).feeds.readLatestHead(STREAM_ID).join(), Objects::nonNull);
+        assertThat(head.checkpointId()).isGreaterThanOrEqualTo(checkpointId);
     }
 
     private void requestSeal() {

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.bench.cluster.AdminClient;
 import io.sentinelsync.bench.fault.DiskFaults;
+import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.simulator.Fault;
-import io.sentinelsync.bench.cluster.AdminClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -80,7 +80,9 @@ class LostSuffixIT extends FaultClusterFixture {
         writeNote("edited", "after the restore");
         long answer = requestAnswer(RULE_SET, USER_ID).join();
 
-        assertThat(answer).as("answer for a client that holds the discarded checkpoint").isGreaterThan(confirmed.id());
+        assertThat(answer)
+                .as("answer for a client that holds the discarded checkpoint")
+                .isGreaterThan(confirmed.id());
         tablet = connectTablet();
         assertThat(tablet.waitForCheckpoint(0).id()).isGreaterThan(confirmed.id());
         checkAnswer(answer);

@@ -44,15 +44,15 @@ class RecoveryIT extends FaultClusterFixture {
         simulator.injectFault(new Fault.InvalidateStream(ALL_STREAMS));
         startNodes(members.subList(1, 2));
         waitForStream(stream -> countResnapshots(stream) > 0);
-        try (RecordingTablet emptyTablet = connectTablet()) {
-            assertThat(emptyTablet.waitForCheckpoint(initial.id()).rows()).isEqualTo(initial.rows());
-        }
 
         cluster.killNode(listNodes().get(GATEWAY_INDEX));
         int checkpointCount = tablet.getCheckpoints().size();
         startNodes(List.of(members.get(0), listNodes().get(GATEWAY_INDEX)));
         await().atMost(TIMEOUT).until(() -> tablet.getCheckpoints().size() > checkpointCount);
         assertThat(tablet.getCheckpoints().get(checkpointCount).rows()).isEqualTo(initial.rows());
+        try (RecordingTablet emptyTablet = connectTablet()) {
+            assertThat(emptyTablet.waitForCheckpoint(initial.id()).rows()).isEqualTo(initial.rows());
+        }
         assertThat(requestCheckpoint(RULE_SET, USER_ID).join().body()).contains("SNAPSHOT_IN_PROGRESS");
         simulator.clearFaults();
         confirmEdit();

@@ -101,13 +101,6 @@ public final class FeedClient implements Feeds, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<StreamHead> readUnverifiedHead(StreamId streamId) {
-        return featureLevel.get().isAtLeast(FeatureLevel.LEVEL_2)
-                ? getHeadReader(streamId).readUnverifiedHead()
-                : readLatestHead(streamId);
-    }
-
-    @Override
     public PartitionFeed subscribePartitions(
             StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
         getSeenIndex(streamId).accumulateAndGet(after.index(), Math::max);

@@ -116,10 +116,6 @@ public final class FeedPublisher implements AutoCloseable {
         return source.readLatestHead();
     }
 
-    CompletableFuture<StreamHead> readUnverifiedHead() {
-        return source.readUnverifiedHead();
-    }
-
     void recordFlush(FlushReport report) {
         storageProgress.put(report.nodeId(), report.toProgress());
     }

@@ -69,9 +69,11 @@ public final class FeedServer implements AutoCloseable {
         rpc.register(
                 FeedProtocol.READ_LATEST_HEAD,
                 streamId -> getPublisher(streamId).readLatestHead());
+        // Gateways of release 0.2.0 call this for clients without data, which must not start at an unverified head
+        // either.
         rpc.register(
                 FeedProtocol.READ_UNVERIFIED_HEAD,
-                streamId -> getPublisher(streamId).readUnverifiedHead());
+                streamId -> getPublisher(streamId).readLatestHead());
         FeedProtocol.ENTRY_METHODS.forEach(methods -> rpc.register(
                 methods.readPartitions(), read -> getPublisher(read.streamId()).readPartitions(read)));
         registerCommand(FeedProtocol.REPORT_FLUSH, FlushReport::streamId, FeedPublisher::recordFlush);

@@ -26,9 +26,4 @@ public interface FeedSource {
 
     /** Returns a head that includes every entry committed before the call. Fails unless this member leads. */
     CompletableFuture<StreamHead> readLatestHead();
-
-    /** Like {@link #readLatestHead}, but also succeeds while the log may have lost a suffix. */
-    default CompletableFuture<StreamHead> readUnverifiedHead() {
-        return readLatestHead();
-    }
 }

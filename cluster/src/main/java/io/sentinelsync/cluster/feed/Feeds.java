@@ -12,14 +12,6 @@ public interface Feeds {
     /** Returns a head that includes every entry committed before the call. Fails if there is no quorum for a few seconds. */
     CompletableFuture<StreamHead> readLatestHead(StreamId streamId);
 
-    /**
-     * Like {@link #readLatestHead}, but from feature level 2 on does not wait for a log that may have lost a suffix. The
-     * head is then the latest unless a majority's disks are old. That suffices for a client with no data.
-     */
-    default CompletableFuture<StreamHead> readUnverifiedHead(StreamId streamId) {
-        return readLatestHead(streamId);
-    }
-
     /** Delivers every operation of {@code partitions} that follows {@code after}, exactly once and in order. */
     PartitionFeed subscribePartitions(
             StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener);

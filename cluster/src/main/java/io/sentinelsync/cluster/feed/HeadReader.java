@@ -2,7 +2,6 @@ package io.sentinelsync.cluster.feed;
 
 import io.sentinelsync.cluster.rpc.RetryPolicy;
 import io.sentinelsync.cluster.rpc.Rpc;
-import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamHead;
@@ -18,10 +17,7 @@ final class HeadReader {
     private final StreamId streamId;
     private final Rpc rpc;
     private final MemberLocator locator;
-    private final CoalescedRead<StreamHead> reads =
-            new CoalescedRead<>(() -> readWithRetries(FeedProtocol.READ_LATEST_HEAD));
-    private final CoalescedRead<StreamHead> unverifiedReads =
-            new CoalescedRead<>(() -> readWithRetries(FeedProtocol.READ_UNVERIFIED_HEAD));
+    private final CoalescedRead<StreamHead> reads = new CoalescedRead<>(this::readWithRetries);
 
     HeadReader(StreamId streamId, Rpc rpc, MemberLocator locator) {
         this.streamId = streamId;
@@ -33,25 +29,19 @@ final class HeadReader {
         return reads.readValue();
     }
 
-    CompletableFuture<StreamHead> readUnverifiedHead() {
-        return unverifiedReads.readValue();
+    private CompletableFuture<StreamHead> readWithRetries() {
+        return RETRY_POLICY.retryCall(this::callLeader, () -> false).exceptionally(failure -> {
+            String cause = ServiceException.hasCode(failure, FeedError.STREAM_RECOVERING)
+                    ? "is recovering. " + ServiceException.from(failure).getMessage()
+                    : "has no reachable leader with a quorum.";
+            throw new ServiceException(
+                    FeedError.FEED_UNAVAILABLE, "streamId=%s %s".formatted(streamId, cause), failure);
+        });
     }
 
-    private CompletableFuture<StreamHead> readWithRetries(RpcMethod<StreamId, StreamHead> method) {
-        return RETRY_POLICY
-                .retryCall(timeout -> callLeader(method, timeout), () -> false)
-                .exceptionally(failure -> {
-                    String cause = ServiceException.hasCode(failure, FeedError.STREAM_RECOVERING)
-                            ? "is recovering. " + ServiceException.from(failure).getMessage()
-                            : "has no reachable leader with a quorum.";
-                    throw new ServiceException(
-                            FeedError.FEED_UNAVAILABLE, "streamId=%s %s".formatted(streamId, cause), failure);
-                });
-    }
-
-    private CompletableFuture<StreamHead> callLeader(RpcMethod<StreamId, StreamHead> method, Duration timeout) {
+    private CompletableFuture<StreamHead> callLeader(Duration timeout) {
         return locator.findLeader(streamId)
-                .thenCompose(address -> rpc.call(address, method, streamId, timeout)
+                .thenCompose(address -> rpc.call(address, FeedProtocol.READ_LATEST_HEAD, streamId, timeout)
                         .whenComplete((head, failure) -> {
                             if (failure != null) {
                                 locator.forgetLeader(streamId, address);

@@ -33,9 +33,4 @@ public record StreamRequest(String clientId, Map<String, Long> positions, Reques
         }
         return byteCount;
     }
-
-    /** Returns whether the client has downloaded an operation of any bucket. */
-    public boolean hasData() {
-        return positions.values().stream().anyMatch(opId -> opId > 0);
-    }
 }

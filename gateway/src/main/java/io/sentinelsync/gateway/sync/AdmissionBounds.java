@@ -46,17 +46,17 @@ final class AdmissionBounds {
     }
 
     /** Thread-safe. {@code routing} must have been read after the connect. */
-    CompletableFuture<Bound> readBound(RuleSetRecord routing, long userKey, boolean hasData) {
+    CompletableFuture<Bound> readBound(RuleSetRecord routing, long userKey) {
         Map<StreamId, StreamHead> heads = new ConcurrentHashMap<>(2);
         CompletableFuture<Long> highestId = CompletableFuture.completedFuture(routing.floorCheckpointId());
         for (StreamId streamId : routing.getPossibleStreams(userKey)) {
-            CompletableFuture<StreamHead> headRead = hasData
-                    ? environment.feeds().readLatestHead(streamId)
-                    : environment.feeds().readUnverifiedHead(streamId);
-            CompletableFuture<Long> read = headRead.thenCompose(head -> {
-                heads.put(streamId, head);
-                return readStreamBound(routing.name(), head);
-            });
+            CompletableFuture<Long> read = environment
+                    .feeds()
+                    .readLatestHead(streamId)
+                    .thenCompose(head -> {
+                        heads.put(streamId, head);
+                        return readStreamBound(routing.name(), head);
+                    });
             boolean isRouted = streamId.equals(routing.getRoutedStream(userKey));
             highestId = highestId.thenCombine(isRouted ? read : addFallback(userKey, streamId, read), Math::max);
         }

@@ -106,7 +106,7 @@ public final class RuleSetHub {
                 .thenCompose(Function.identity())
                 .thenCompose(ignored -> requestCheckpointIfMoved(userKey, request))
                 .thenCompose(ignored -> environment.metadataReader().get())
-                .thenCompose(snapshot -> readHeadsAndAdmit(session, snapshot, request.hasData()))
+                .thenCompose(snapshot -> readHeadsAndAdmit(session, snapshot))
                 .exceptionallyAsync(
                         failure -> {
                             session.fail(ServiceException.from(failure));
@@ -296,12 +296,12 @@ public final class RuleSetHub {
                 : requestCheckpoint(userKey, false);
     }
 
-    private CompletableFuture<Void> readHeadsAndAdmit(Session session, MetadataSnapshot snapshot, boolean hasData) {
+    private CompletableFuture<Void> readHeadsAndAdmit(Session session, MetadataSnapshot snapshot) {
         RuleSetRecord routing = snapshot.get(RuleSetRecord.TABLE.getKey(name))
                 .orElseThrow(() ->
                         GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
         return admissionBounds
-                .readBound(routing, session.getUserKey(), hasData)
+                .readBound(routing, session.getUserKey())
                 .thenAcceptAsync(
                         bound -> {
                             applyRouting(snapshot);

@@ -88,11 +88,6 @@ public final class LogFeedSource implements FeedSource {
         return commitBarrier().thenApply(this::getVerifiedHead);
     }
 
-    @Override
-    public CompletableFuture<StreamHead> readUnverifiedHead() {
-        return commitBarrier().thenApply(log -> getHead());
-    }
-
     private CompletableFuture<ReplicatedLog> commitBarrier() {
         return openLog.get()
                 .map(log -> log.commitBarrier().thenApply(unused -> log))
@@ -105,8 +100,8 @@ public final class LogFeedSource implements FeedSource {
         // No entry follows the one that retires a stream, so such a head cannot hide a lost suffix.
         if (isUnverified && head.state() != StreamState.RETIRED) {
             throw new ServiceException(FeedError.STREAM_RECOVERING, """
-                    The stream restarted from disks that may be old, at checkpointId=%d. It accepts clients that have \
-                    data once it has published a new checkpoint or all its members have compared their logs. \
+                    The stream restarted from disks that may be old, at checkpointId=%d. It accepts clients \
+                    once it has published a new checkpoint or all its members have compared their logs. \
                     Remedy: start all members, and make sure that the source is reachable.\
                     """.formatted(head.checkpointId()));
         }
