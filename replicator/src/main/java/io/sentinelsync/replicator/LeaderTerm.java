@@ -21,6 +21,7 @@ import io.sentinelsync.replicator.log.StorageLag;
 import io.sentinelsync.replicator.log.StorageStallDetector;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.sentinel.StreamFence;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -68,6 +69,7 @@ final class LeaderTerm implements AutoCloseable {
     private CompletableFuture<?> recoveryProof = CompletableFuture.allOf();
     private CompletableFuture<?> handover = CompletableFuture.allOf();
     private CompletableFuture<Boolean> floorUpdate = CompletableFuture.completedFuture(false);
+    private CompletableFuture<?> fenceLift = CompletableFuture.allOf();
     private CompletableFuture<?> ruleSetProbe = CompletableFuture.allOf();
 
     LeaderTerm(
@@ -202,6 +204,10 @@ final class LeaderTerm implements AutoCloseable {
             if (shouldSeal) {
                 protocol.sealStream(nowNanos);
             }
+            StreamFence fence = protocol.getFenceToLift();
+            if (fence != null && !isSealRequested && fenceLift.isDone()) {
+                fenceLift = CheckpointBounds.liftFence(cluster.getMetadata(), fence);
+            }
         });
     }
 
@@ -219,12 +225,9 @@ final class LeaderTerm implements AutoCloseable {
         if (floorUpdate.join()) {
             return true;
         }
-        // A gateway of level 1 can combine the sealed head with the floor from before the update.
-        if (metadata.isEnabled(FeatureLevel.LEVEL_2)) {
-            floorUpdate = CompletableFuture.supplyAsync(
-                            () -> CheckpointBounds.raiseFloor(
-                                    context.source(), cluster.getMetadata(), stream.ruleSet()),
-                            context.resources().getBlockingPool())
+        if (metadata.isEnabled(FeatureLevel.LEVEL_3)) {
+            floorUpdate = CheckpointBounds.raiseFloor(cluster.getMetadata(), stream)
+                    .thenApply(snapshot -> true)
                     .exceptionally(cause -> {
                         LOG.warn(
                                 "Retrying the seal of streamId={}: {}",

@@ -33,10 +33,10 @@ public final class SentinelClassifier {
                             : "The change stream holds a sentinel of a later release, which has since been replaced.");
         }
         boolean isKnownEpoch = document.epoch() == known.epoch();
-        if (document.epoch() > known.epoch() || (isKnownEpoch && document.counter() > known.ceiling())) {
+        if (document.epoch() > known.epoch() || (isKnownEpoch && document.getCheckpointCounter() > known.ceiling())) {
             return new AheadOfMetadata(new Damaged(damagedEpoch, describeRangeViolation(document, known)));
         }
-        if (isKnownEpoch ? document.counter() < known.floor() : document.counter() >= known.floor()) {
+        if (isKnownEpoch ? document.counter() < known.floor() : document.getCheckpointCounter() >= known.floor()) {
             return new Damaged(damagedEpoch, describeRangeViolation(document, known));
         }
         if (previous == null || document.getId().isSuccessorOf(previous)) {
@@ -72,13 +72,13 @@ public final class SentinelClassifier {
      *     requested
      */
     public static Optional<Damaged> checkFirstBarrier(SentinelDocument barrier, long highestLoggedCounter) {
-        if (barrier.counter() > highestLoggedCounter) {
+        if (barrier.getCheckpointCounter() > highestLoggedCounter) {
             return Optional.empty();
         }
         return Optional.of(new Damaged(
                 barrier.epoch(),
                 "The sentinel decreased: a new barrier has counter=%d, but highestLoggedCounter=%d."
-                        .formatted(barrier.counter(), highestLoggedCounter)));
+                        .formatted(barrier.getCheckpointCounter(), highestLoggedCounter)));
     }
 
     /** Returns whether a server whose sentinel is {@code read} has applied every write up to {@code required}. */
@@ -90,6 +90,11 @@ public final class SentinelClassifier {
 
     private static String describeRangeViolation(SentinelDocument document, SentinelEpoch known) {
         return "The sentinel has epoch=%d, counter=%d, which the cluster did not issue (epoch=%d has counters %d..%d)."
-                .formatted(document.epoch(), document.counter(), known.epoch(), known.floor(), known.ceiling());
+                .formatted(
+                        document.epoch(),
+                        document.getCheckpointCounter(),
+                        known.epoch(),
+                        known.floor(),
+                        known.ceiling());
     }
 }

@@ -3,6 +3,7 @@ package io.sentinelsync.sentinel;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Requests stamps in the sentinel. Thread-safe, non-blocking and best effort: a caller repeats its call, with the same
@@ -16,6 +17,9 @@ public interface SentinelClient {
 
     /** Starts a new epoch unless {@code epoch} has already been replaced. The next bump then repairs the sentinel. */
     void reportDamage(long epoch, String reason);
+
+    /** Sets a {@link StreamFence} for {@code streamId} in the metadata. Does nothing below feature level 3. */
+    CompletableFuture<?> fenceStream(StreamId streamId);
 
     /** Returns why this node must not replicate its source, for example because another cluster owns it. */
     default Optional<ServiceException> findRefusal() {

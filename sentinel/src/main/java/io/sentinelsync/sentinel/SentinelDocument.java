@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.LongMath;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.ParsedSentinel.Malformed;
@@ -23,11 +24,24 @@ import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
-/** A well-formed sentinel. Its counter may be used only after {@link SentinelClassifier} has accepted it. */
+/**
+ * A well-formed sentinel. Its counter may be used only after {@link SentinelClassifier} has accepted it.
+ *
+ * @param counter rises by one with each bump, which shows that no event is missing
+ * @param offset what checkpoint IDs add to {@code counter}. It rises when they must pass a {@link StreamFence}
+ */
 public record SentinelDocument(
-        long epoch, long counter, long nonce, List<Barrier> barriers, List<CheckpointRequest> requests)
+        long epoch, long counter, long offset, long nonce, List<Barrier> barriers, List<CheckpointRequest> requests)
         implements ParsedSentinel {
+    /** Absent until the first fence of an epoch. Needs feature level 3. */
+    public static final String OFFSET_FIELD = "offset";
+
     static final int FORMAT_VERSION = 1;
+
+    public SentinelDocument(
+            long epoch, long counter, long nonce, List<Barrier> barriers, List<CheckpointRequest> requests) {
+        this(epoch, counter, 0, nonce, barriers, requests);
+    }
 
     /** Parses a post-image or a read of the sentinel; null means that it does not exist. */
     public static ParsedSentinel parse(@Nullable Bytes bson) {
@@ -52,6 +66,7 @@ public record SentinelDocument(
             return new SentinelDocument(
                     epoch,
                     counter,
+                    document.containsKey(OFFSET_FIELD) ? readPositiveInteger(document, OFFSET_FIELD) : 0,
                     readInteger(document, "nonce"),
                     readList(document, "barriers", SentinelDocument::readBarrier),
                     readList(document, "requests", SentinelDocument::readRequest));
@@ -95,6 +110,9 @@ public record SentinelDocument(
                 .append(SentinelStore.EPOCH_FIELD, new BsonInt64(epoch))
                 .append(SentinelStore.COUNTER_FIELD, new BsonInt64(counter))
                 .append(SentinelStore.COMPLEMENT_FIELD, new BsonInt64(-counter));
+        if (offset > 0) {
+            document.append(OFFSET_FIELD, new BsonInt64(offset));
+        }
         document.putAll(encodeBumpFields(
                 nonce,
                 Stream.<Stamp>concat(barriers.stream(), requests.stream()).toList()));
@@ -110,8 +128,12 @@ public record SentinelDocument(
         return new SentinelId(epoch, counter, nonce);
     }
 
+    public long getCheckpointCounter() {
+        return LongMath.saturatedAdd(counter, offset);
+    }
+
     public long getCheckpointId() {
-        return CheckpointIds.fromCounter(counter);
+        return CheckpointIds.fromCounter(getCheckpointCounter());
     }
 
     private static Barrier readBarrier(BsonDocument element) {

@@ -1,17 +1,36 @@
 package io.sentinelsync.sentinel;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.primitives.Longs;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.StreamId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
- * The metadata record of the current epoch. Its counters lie in {@code floor..ceiling}, inclusive, and those of every
- * earlier epoch lie below {@code floor}.
+ * The metadata record of the current epoch. Its counters, with and without the sentinel's offset, lie in {@code
+ * floor..ceiling}, inclusive, and those of every earlier epoch lie below {@code floor}.
  *
  * @param installed whether the sentinel has been written with this epoch. Bumps start only afterwards, so a bump that
  *     matches nothing proves damage, whereas an epoch that is not installed can safely be written again
+ * @param fences the latest fence of each stream, oldest first. They are part of this record so that a stream which knows
+ *     that a counter is in range also knows every fence below that counter
  */
-public record SentinelEpoch(long epoch, long floor, long ceiling, boolean installed) {
+public record SentinelEpoch(
+        long epoch,
+        long floor,
+        long ceiling,
+        boolean installed,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<StreamFence> fences) {
     public static final MetadataKey<SentinelEpoch> KEY = new MetadataKey<>("sentinel-epoch", SentinelEpoch.class);
 
     /** The default in a cluster that has none yet. */
@@ -23,6 +42,13 @@ public record SentinelEpoch(long epoch, long floor, long ceiling, boolean instal
     /** The counters reserved for a new epoch, and whatever the clock says. */
     public static final long MIN_RESERVED_COUNTERS = ClockCounter.COUNTERS_PER_SECOND;
 
+    /** A deleted stream keeps its fence for a while, because its leader can still be running. */
+    private static final int MAX_DELETED_FENCE_COUNT = 64;
+
+    public SentinelEpoch(long epoch, long floor, long ceiling, boolean installed) {
+        this(epoch, floor, ceiling, installed, List.of());
+    }
+
     /** Returns the current epoch, or {@link #NONE}. */
     public static SentinelEpoch readFrom(MetadataSnapshot metadata) {
         return metadata.get(KEY).orElse(NONE);
@@ -31,7 +57,8 @@ public record SentinelEpoch(long epoch, long floor, long ceiling, boolean instal
     /** Returns an epoch above this one and {@code usedEpoch}, with counters above this range and {@code usedCounter}. */
     public SentinelEpoch createSuccessor(long usedEpoch, long usedCounter) {
         long nextFloor = Math.max(ceiling, usedCounter) + 1;
-        return new SentinelEpoch(Math.max(epoch, usedEpoch) + 1, nextFloor, nextFloor + MIN_RESERVED_COUNTERS, false);
+        return new SentinelEpoch(
+                Math.max(epoch, usedEpoch) + 1, nextFloor, nextFloor + MIN_RESERVED_COUNTERS, false, fences);
     }
 
     /** Returns the record after a report of damage in {@code damagedEpoch}. Only the first report changes it. */
@@ -41,7 +68,7 @@ public record SentinelEpoch(long epoch, long floor, long ceiling, boolean instal
 
     /** Returns the record after the sentinel was written with {@code writtenEpoch}. */
     public SentinelEpoch markInstalled(long writtenEpoch) {
-        return writtenEpoch == epoch ? new SentinelEpoch(epoch, floor, ceiling, true) : this;
+        return writtenEpoch == epoch ? new SentinelEpoch(epoch, floor, ceiling, true, fences) : this;
     }
 
     /**
@@ -52,7 +79,80 @@ public record SentinelEpoch(long epoch, long floor, long ceiling, boolean instal
     public SentinelEpoch raiseCeiling(long bumpedEpoch, long counter, long clockCounter) {
         long reserve = Longs.constrainToRange(clockCounter - counter, MIN_RESERVED_COUNTERS, MAX_RESERVED_COUNTERS);
         return bumpedEpoch == epoch && counter <= ceiling && ceiling - counter < reserve / 2
-                ? new SentinelEpoch(epoch, floor, counter + reserve, installed)
+                ? new SentinelEpoch(epoch, floor, counter + reserve, installed, fences)
                 : this;
+    }
+
+    /** Returns the lowest checkpoint counter that is above every fence. */
+    public long computeCounterAboveFences() {
+        return fences.stream().mapToLong(StreamFence::ceiling).max().orElse(0) + 1;
+    }
+
+    /** Returns the record with a ceiling that lets the counter pass every fence. */
+    public SentinelEpoch reserveAboveFences() {
+        long counter = computeCounterAboveFences();
+        return counter <= ceiling
+                ? this
+                : new SentinelEpoch(epoch, floor, counter + MIN_RESERVED_COUNTERS, installed, fences);
+    }
+
+    public Optional<StreamFence> findFence(StreamId streamId) {
+        return fences.stream()
+                .filter(fence -> fence.streamId().equals(streamId))
+                .findFirst();
+    }
+
+    /** Returns a bound on the checkpoint IDs of {@code streamId}, if it has a fence that is not lifted. */
+    public OptionalLong findMaxCheckpointId(StreamId streamId) {
+        return findFence(streamId).stream()
+                .filter(fence -> !fence.lifted())
+                .mapToLong(StreamFence::getMaxCheckpointId)
+                .findFirst();
+    }
+
+    /**
+     * Fences each of {@code streamIds} that is not fenced, and returns a bound on their checkpoint IDs. For one use inside
+     * a metadata update.
+     */
+    public static long fenceStreams(List<StreamId> streamIds, MetadataSnapshot snapshot, MetadataChanges changes) {
+        SentinelEpoch record = readFrom(snapshot);
+        long maxCheckpointId = 0;
+        for (StreamId streamId : streamIds) {
+            record = record.addFence(streamId);
+            maxCheckpointId = Math.max(
+                    maxCheckpointId, record.findMaxCheckpointId(streamId).orElseThrow());
+        }
+        List<StreamFence> deleted = record.fences.stream()
+                .filter(fence -> snapshot.get(StreamRecord.TABLE.getKey(fence.streamId()))
+                        .isEmpty())
+                .toList();
+        List<StreamFence> kept = new ArrayList<>(record.fences);
+        kept.removeAll(deleted.subList(0, Math.max(0, deleted.size() - MAX_DELETED_FENCE_COUNT)));
+        changes.put(KEY, record.withFences(kept));
+        return maxCheckpointId;
+    }
+
+    /** Returns the record in which {@code streamId} has a fence that is not lifted. */
+    public SentinelEpoch addFence(StreamId streamId) {
+        if (findMaxCheckpointId(streamId).isPresent()) {
+            return this;
+        }
+        long generation = findFence(streamId).map(StreamFence::generation).orElse(0L) + 1;
+        List<StreamFence> updated = new ArrayList<>(fences);
+        updated.removeIf(fence -> fence.streamId().equals(streamId));
+        updated.add(new StreamFence(streamId, ceiling, generation, false));
+        return withFences(updated);
+    }
+
+    /** Returns the record with {@code fence} lifted, unless a later fence has replaced it. */
+    public SentinelEpoch liftFence(StreamFence fence) {
+        var lifted = new StreamFence(fence.streamId(), fence.ceiling(), fence.generation(), true);
+        return withFences(fences.stream()
+                .map(other -> other.equals(fence) ? lifted : other)
+                .toList());
+    }
+
+    private SentinelEpoch withFences(List<StreamFence> newFences) {
+        return new SentinelEpoch(epoch, floor, ceiling, installed, List.copyOf(newFences));
     }
 }

@@ -20,7 +20,6 @@ import io.sentinelsync.server.admin.AdminRouter;
 import io.sentinelsync.server.admin.AdminRoutes;
 import io.sentinelsync.server.admin.AdminServer;
 import io.sentinelsync.server.config.NodeConfig;
-import io.sentinelsync.server.migration.CheckpointFloors;
 import io.sentinelsync.server.migration.EmptySourceCheck;
 import io.sentinelsync.server.migration.MigrationController;
 import io.sentinelsync.server.migration.RuleSets;
@@ -118,7 +117,6 @@ public final class ServiceNode implements AutoCloseable {
         addService(new MigrationController(
                 cluster,
                 feeds,
-                source,
                 new StreamComparison(cluster, feeds, buckets, config.source().database())));
         GatewayService gateway = config.gateway() == null
                 ? null
@@ -152,8 +150,7 @@ public final class ServiceNode implements AutoCloseable {
                         userSampler::sampleUsers,
                         config.source().database()),
                 status,
-                sentinel,
-                new CheckpointFloors(cluster.getMetadata(), feeds));
+                sentinel);
         routes.addStreamRoutes(cluster, storage);
         routes.addVerificationRoutes(
                 cluster,

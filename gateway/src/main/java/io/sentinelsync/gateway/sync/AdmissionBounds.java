@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
  *
  * <p>That is the highest head of the streams that may have served the user. If a stream to which the user is no longer
  * routed does not report its head, a checkpoint request replaces it: the answer is a bump that started after the connect,
- * so it exceeds every checkpoint that any stream had published by then.
+ * and exceeds that stream's fence, so it is above every checkpoint that either stream had published by then.
  */
 final class AdmissionBounds {
     /** {@code heads} lacks a stream whose head was replaced by a checkpoint request. */
@@ -71,7 +71,7 @@ final class AdmissionBounds {
                 continue;
             }
             if (pending.read().isCompletedExceptionally()
-                    || router.isLagging(pending.streamId())
+                    || router.isFenced(pending.streamId())
                     || nowNanos - pending.startedAtNanos() >= StreamRouter.UNROUTED_STREAM_TIMEOUT.toNanos()) {
                 try {
                     requests.addRequest(pending.userKey(), pending.answer());

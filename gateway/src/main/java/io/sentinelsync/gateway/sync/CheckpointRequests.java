@@ -11,6 +11,8 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.StreamState;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.UserInspection;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.StreamFence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  * the user has committed the nonce at that ID or later, or is sealed below it. Each of those streams then lists the
  * user key in its feed, which makes the gateway that holds the tablet's connection complete a checkpoint that high.
  *
- * <p>A lagging stream to which the user is not routed counts like a sealed one, so that it delays nobody. It can publish
- * a checkpoint as high as the answer only after it has passed that bump, and with it the user's write. A head that is
- * already higher without the nonce can be from before a restore of the source, so the answer must exceed it.
+ * <p>A stream to which the user is not routed, and that trails by a timeout, is bypassed: it gets a {@link StreamFence},
+ * and the answer exceeds that fence. Its head would not do as the bound, because after a restore of the source its log
+ * and its backlog can hold higher checkpoints that lack the user's write.
  */
 final class CheckpointRequests {
     private static final long FIRST_RESEND_NANOS = MILLISECONDS.toNanos(500);
@@ -46,6 +49,10 @@ final class CheckpointRequests {
         /** The first and last ID at which each stream committed the nonce. A resent nonce is in several bumps. */
         final Map<StreamId, Range<Long>> observedIds = new HashMap<>(4);
 
+        /** The epoch record that was read after the request arrived. Only such a read shows that a fence holds. */
+        SentinelEpoch epoch = SentinelEpoch.NONE;
+
+        boolean isReadingEpoch;
         long resendAtNanos;
 
         /** The sequence numbers of its first and latest transmission, from {@link LossDetector#recordSend}. */
@@ -68,12 +75,17 @@ final class CheckpointRequests {
     }
 
     private final SyncEnvironment environment;
+    private final Executor hubExecutor;
     private final StreamRouter router;
     private final Map<Long, PendingRequest> requestsByNonce = new LinkedHashMap<>();
 
     private final LossDetector lossDetector = new LossDetector();
 
-    CheckpointRequests(SyncEnvironment environment, StreamRouter router) {
+    /** One fence is requested at a time; a later tick repeats a request that has failed. */
+    private CompletableFuture<?> fenceUpdate = CompletableFuture.allOf();
+
+    CheckpointRequests(SyncEnvironment environment, Executor hubExecutor, StreamRouter router) {
+        this.hubExecutor = hubExecutor;
         this.environment = environment;
         this.router = router;
     }
@@ -102,6 +114,7 @@ final class CheckpointRequests {
             requestsByNonce.put(request.nonce, request);
             sendRequest(request);
             request.firstSequence = request.lastSequence;
+            readFencesIfNeeded(request);
         }
     }
 
@@ -115,9 +128,7 @@ final class CheckpointRequests {
                 request.observedAtNanos = environment.nanoClock().getAsLong();
             }
             request.observedIds.merge(streamId, Range.singleton(observed.checkpointId()), Range::span);
-            if (completeIfDecided(request)) {
-                requestsByNonce.remove(request.nonce);
-            }
+            completeOrResend(request);
         }
     }
 
@@ -142,7 +153,7 @@ final class CheckpointRequests {
         Duration timeout = environment.limits().checkpointRequestTimeout();
         for (Iterator<PendingRequest> iterator = requestsByNonce.values().iterator(); iterator.hasNext(); ) {
             PendingRequest request = iterator.next();
-            if (request.answer.isDone() || completeIfOverdue(request, nowNanos)) {
+            if (request.answer.isDone()) {
                 iterator.remove();
             } else if (nowNanos - request.createdAtNanos >= timeout.toNanos()) {
                 iterator.remove();
@@ -150,8 +161,12 @@ final class CheckpointRequests {
                 request.answer.completeExceptionally(GatewayError.CHECKPOINT_REQUEST_TIMEOUT.createException(
                         "streams=%s did not commit the checkpoint request within %d ms. The edit stays unconfirmed; retry the request."
                                 .formatted(listAwaitedStreams(request), timeout.toMillis())));
-            } else if (nowNanos - request.resendAtNanos >= 0) {
-                resendIfLost(request, nowNanos);
+            } else {
+                fenceOverdueStreams(request, nowNanos);
+                readFencesIfNeeded(request);
+                if (nowNanos - request.resendAtNanos >= 0) {
+                    resendIfLost(request, nowNanos);
+                }
             }
         }
     }
@@ -168,6 +183,11 @@ final class CheckpointRequests {
 
     private void resendIfLost(PendingRequest request, long nowNanos) {
         List<StreamId> awaitedStreams = listAwaitedStreams(request);
+        if (!request.observedIds.containsKey(getRoutedStream(request))
+                && awaitedStreams.contains(getRoutedStream(request))) {
+            // The other stream can be broken, and is bypassed only after the routed one has committed the nonce.
+            awaitedStreams = List.of(getRoutedStream(request));
+        }
         if (findSnapshottingView(awaitedStreams) != null) {
             // A snapshot commits no request. It ends with a feed gap, which resends all of them.
             request.resendAtNanos = nowNanos + RESEND_INTERVAL_NANOS;
@@ -190,17 +210,61 @@ final class CheckpointRequests {
         environment.sentinel().requestCheckpoint(router.getRouting().name(), userKey, nonce);
     }
 
-    /** Marks the streams that trail the user's routed stream by the timeout, and returns whether that decides the request. */
-    private boolean completeIfOverdue(PendingRequest request, long nowNanos) {
-        StreamId routedStream = router.getRouting().getRoutedStream(request.userKey);
-        Range<Long> observed = request.observedIds.get(routedStream);
-        if (observed == null || nowNanos - request.observedAtNanos < StreamRouter.UNROUTED_STREAM_TIMEOUT.toNanos()) {
-            return false;
+    /** Fences the streams that trail the user's routed stream by the timeout. */
+    private void fenceOverdueStreams(PendingRequest request, long nowNanos) {
+        if (!request.observedIds.containsKey(getRoutedStream(request))
+                || nowNanos - request.observedAtNanos < StreamRouter.UNROUTED_STREAM_TIMEOUT.toNanos()) {
+            return;
         }
-        listAwaitedStreams(request).stream()
-                .filter(streamId -> !streamId.equals(routedStream))
-                .forEach(streamId -> router.markLagging(streamId, observed.upperEndpoint()));
-        return completeIfDecided(request);
+        for (StreamId streamId : listAwaitedUnroutedStreams(request)) {
+            if (!router.isFenced(streamId) && fenceUpdate.isDone()) {
+                fenceUpdate = environment.sentinel().fenceStream(streamId);
+            }
+        }
+    }
+
+    private void readFencesIfNeeded(PendingRequest request) {
+        if (request.isReadingEpoch
+                || listAwaitedUnroutedStreams(request).stream().noneMatch(router::isFenced)) {
+            return;
+        }
+        request.isReadingEpoch = true;
+        environment
+                .metadataReader()
+                .get()
+                .whenCompleteAsync(
+                        (snapshot, failure) -> {
+                            request.isReadingEpoch = false;
+                            if (failure == null && !request.answer.isDone()) {
+                                request.epoch = SentinelEpoch.readFrom(snapshot);
+                                completeOrResend(request);
+                            }
+                        },
+                        hubExecutor);
+    }
+
+    /** A bump from before the counter passed the fence cannot be the answer, so the nonce needs another. */
+    private void completeOrResend(PendingRequest request) {
+        if (completeIfDecided(request)) {
+            requestsByNonce.remove(request.nonce);
+        } else if (request.observedIds.containsKey(getRoutedStream(request))
+                && router.getRouting().getPossibleStreams(request.userKey).stream()
+                        .anyMatch(streamId -> isBypassed(streamId, request))) {
+            sendRequest(request);
+        }
+    }
+
+    private StreamId getRoutedStream(PendingRequest request) {
+        return router.getRouting().getRoutedStream(request.userKey);
+    }
+
+    private List<StreamId> listAwaitedUnroutedStreams(PendingRequest request) {
+        if (router.getRouting().candidateStream() == null) {
+            return List.of();
+        }
+        List<StreamId> streams = listAwaitedStreams(request);
+        streams.remove(getRoutedStream(request));
+        return streams;
     }
 
     private boolean completeIfDecided(PendingRequest request) {
@@ -209,6 +273,8 @@ final class CheckpointRequests {
             request.answer.complete(computeAnswer(request));
             return true;
         }
+        // The snapshot of a stream to which the user is not routed ends in a bypass.
+        awaitedStreams.retainAll(List.of(getRoutedStream(request)));
         return !request.waitsForSnapshot && failIfSnapshotting(request, awaitedStreams);
     }
 
@@ -244,6 +310,9 @@ final class CheckpointRequests {
             if (observed != null) {
                 lowerBound = Math.max(lowerBound, observed.lowerEndpoint());
                 Collections.addAll(candidates, observed.lowerEndpoint(), observed.upperEndpoint());
+            } else if (isBypassed(streamId, request)) {
+                lowerBound = Math.max(
+                        lowerBound, request.epoch.findMaxCheckpointId(streamId).orElseThrow() + 1);
             } else if (isExempt(streamId, request)) {
                 lowerBound =
                         Math.max(lowerBound, router.getView(streamId).getHead().checkpointId() + 1);
@@ -271,12 +340,13 @@ final class CheckpointRequests {
         return streams;
     }
 
-    /** Returns whether the answer need only exceed the head of {@code streamId}. */
+    /** Returns whether the answer need only exceed the final head or the fence of {@code streamId}. */
     private boolean isExempt(StreamId streamId, PendingRequest request) {
         return router.getView(streamId).getHead().state() == StreamState.RETIRED || isBypassed(streamId, request);
     }
 
     private boolean isBypassed(StreamId streamId, PendingRequest request) {
-        return !streamId.equals(router.getRouting().getRoutedStream(request.userKey)) && router.isLagging(streamId);
+        return !streamId.equals(getRoutedStream(request))
+                && request.epoch.findMaxCheckpointId(streamId).isPresent();
     }
 }

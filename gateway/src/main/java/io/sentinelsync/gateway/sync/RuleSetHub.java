@@ -73,7 +73,7 @@ public final class RuleSetHub {
         this.scheduler = scheduler;
         this.pageReader = new PageReader(environment, scheduler);
         this.router = new StreamRouter(routing, environment, scheduler, new ViewListener());
-        this.requests = new CheckpointRequests(environment, router);
+        this.requests = new CheckpointRequests(environment, scheduler, router);
         this.admissionBounds = new AdmissionBounds(environment, scheduler, router, requests);
         this.largeResolutions = new LargeResolutions(environment, scheduler);
         this.workLimiter = new UserWorkLimiter(environment.limits().maxWorkPerUserPerSecond());

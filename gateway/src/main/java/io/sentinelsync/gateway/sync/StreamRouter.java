@@ -9,9 +9,9 @@ import io.sentinelsync.core.ObservedRequest;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,10 +44,9 @@ final class StreamRouter {
     private final Map<StreamId, StreamView> views = new LinkedHashMap<>();
     private final Set<StreamId> streamsPastBarrier = new HashSet<>();
     private final Set<StreamId> streamsAwaitingBarrier = new HashSet<>();
-    /** For each stream that has missed {@link #UNROUTED_STREAM_TIMEOUT}, the checkpoint ID that it failed to reach. */
-    private final Map<StreamId, Long> missedCheckpointIds = new HashMap<>();
 
     private volatile RuleSetRecord routing;
+    private SentinelEpoch epoch = SentinelEpoch.NONE;
     private long metadataVersion = -1;
     private long barrierNonce;
     private int ticksSinceBarrierRequest;
@@ -85,6 +84,7 @@ final class StreamRouter {
             return false;
         }
         metadataVersion = snapshot.getVersion();
+        epoch = SentinelEpoch.readFrom(snapshot);
         RuleSetRecord latest = snapshot.get(RuleSetRecord.TABLE.getKey(name)).orElse(routing);
         if (latest.equals(routing) && !views.isEmpty()) {
             return false;
@@ -102,7 +102,6 @@ final class StreamRouter {
                 .filter(view -> !servingStreams.contains(view.getStreamId()))
                 .forEach(StreamView::close);
         views.keySet().retainAll(servingStreams);
-        missedCheckpointIds.keySet().retainAll(servingStreams);
         barrierNonce = environment.nonceSource().getAsLong();
         streamsPastBarrier.clear();
         streamsAwaitingBarrier.clear();
@@ -153,17 +152,9 @@ final class StreamRouter {
         return currentView;
     }
 
-    /** Stops waiting for {@code streamId}, on behalf of users who are not routed to it, until it reaches {@code checkpointId}. */
-    void markLagging(StreamId streamId, long checkpointId) {
-        missedCheckpointIds.put(streamId, checkpointId);
-    }
-
-    /** Returns whether {@code streamId} is not expected to publish a checkpoint soon. */
-    boolean isLagging(StreamId streamId) {
-        StreamView view = views.get(streamId);
-        return view != null
-                && ((view.hasHead() && view.getHead().hasIncompleteSnapshot())
-                        || view.getHead().checkpointId() < missedCheckpointIds.getOrDefault(streamId, 0L));
+    /** Returns whether {@code streamId} has a fence according to this node's copy of the metadata, which can be stale. */
+    boolean isFenced(StreamId streamId) {
+        return epoch.findMaxCheckpointId(streamId).isPresent();
     }
 
     boolean isMisrouted(Session session) {

@@ -20,7 +20,9 @@ import io.sentinelsync.core.LogPosition;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketReader;
@@ -45,6 +47,9 @@ import java.util.function.Supplier;
 /** Everything behind a gateway, for the rule set {@code default}: metadata, sentinel writer, streams and storage. Thread-safe. */
 public final class ModelCluster implements Feeds, BucketReader, SentinelClient, Metadata {
     public static final String AUDIENCE = "field-ops";
+
+    /** How far the epoch's ceiling is ahead of the counter. */
+    private static final int RESERVED_COUNTERS = 1000;
 
     private final ModelSource source = new ModelSource();
     private final Executor network;
@@ -76,7 +81,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     public synchronized ModelStream createStream() {
-        var stream = new ModelStream(new StreamId((1L << 44) + streams.size()), source);
+        var stream = new ModelStream(new StreamId((1L << 44) + streams.size()), source, this);
         streams.put(stream.getId(), stream);
         return stream;
     }
@@ -115,6 +120,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
 
     /** Writes a bump with the requests received since the last one, and returns its checkpoint ID. */
     public synchronized long bumpSentinel() {
+        source.skipCounters(SentinelEpoch.readFrom(snapshot).computeCounterAboveFences());
         long checkpointId = source.bumpSentinel(requestedUserKeysByNonce);
         requestedUserKeysByNonce.clear();
         return checkpointId;
@@ -218,6 +224,16 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         if (!drawFault()) {
             requestedUserKeysByNonce.put(nonce, userKey);
         }
+    }
+
+    @Override
+    public CompletableFuture<?> fenceStream(StreamId streamId) {
+        return callRemotely(() -> update((current, changes) -> {
+            long ceiling = CheckpointIds.toCounter(source.getLastCheckpointId()) + RESERVED_COUNTERS;
+            var epoch = new SentinelEpoch(
+                    1, 1, ceiling, true, SentinelEpoch.readFrom(current).fences());
+            changes.put(SentinelEpoch.KEY, epoch.addFence(streamId));
+        }));
     }
 
     @Override

@@ -70,6 +70,11 @@ public final class ModelSource {
         return counter << 16;
     }
 
+    /** Makes the next bump's checkpoint counter at least {@code nextCounter}. */
+    synchronized void skipCounters(long nextCounter) {
+        counter = Math.max(counter, nextCounter - 1);
+    }
+
     synchronized List<Event> readEvents(int fromIndex, int maxCount) {
         return List.copyOf(events.subList(fromIndex, (int) Math.min(events.size(), (long) fromIndex + maxCount)));
     }

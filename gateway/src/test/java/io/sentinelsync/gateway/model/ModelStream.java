@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.model;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.core.Json;
@@ -16,6 +17,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.StreamState;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketSummary;
@@ -36,15 +38,19 @@ public final class ModelStream {
     final List<FeedEntry> log = new ArrayList<>(List.of(new FeedEntry(StreamHead.INITIAL, List.of(), List.of())));
     private final StreamId id;
     private final ModelSource source;
+    private final Metadata metadata;
+    private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
     private final Map<String, List<BucketRow>> rowsByDocument = new HashMap<>();
     private final ListMultimap<String, Operation> operationsByBucket = ArrayListMultimap.create();
     private int consumedEventCount;
     private long lastOpId;
     private long lastBumpId;
     private long compactionHorizon;
+    private long lastBumpIdBeforeLift;
     private boolean isSnapshotHeld;
 
-    ModelStream(StreamId id, ModelSource source) {
+    ModelStream(StreamId id, ModelSource source, Metadata metadata) {
+        this.metadata = metadata;
         this.id = id;
         this.source = source;
     }
@@ -73,8 +79,12 @@ public final class ModelStream {
             } else if (event instanceof ModelSource.Bump bump) {
                 lastBumpId = bump.checkpointId();
                 if (!isSnapshotHeld) {
-                    checkpointId = bump.checkpointId();
-                    requests.addAll(bump.requests());
+                    unansweredRequests.addAll(bump.requests());
+                    if (passFence(bump.checkpointId())) {
+                        checkpointId = bump.checkpointId();
+                        requests.addAll(unansweredRequests);
+                        unansweredRequests.clear();
+                    }
                 }
             }
         }
@@ -170,6 +180,17 @@ public final class ModelStream {
         return operationsByBucket.get(bucket).stream()
                 .filter(operation -> operation.opId() <= throughOpId)
                 .toList();
+    }
+
+    /** Lifts a fence below {@code bumpId}, and returns whether that bump may be a checkpoint. */
+    private boolean passFence(long bumpId) {
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
+        if (bumpId > epoch.findMaxCheckpointId(id).orElse(Long.MAX_VALUE)) {
+            lastBumpIdBeforeLift = source.getLastCheckpointId();
+            metadata.update((snapshot, changes) -> changes.put(
+                    SentinelEpoch.KEY, epoch.liftFence(epoch.findFence(id).orElseThrow())));
+        }
+        return bumpId > lastBumpIdBeforeLift;
     }
 
     private void evaluateWrite(ModelSource.Write write, List<Operation> operations) {

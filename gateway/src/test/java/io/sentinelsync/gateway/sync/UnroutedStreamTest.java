@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.core.ObservedRequest;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelStream;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ class UnroutedStreamTest {
     void admitsAndConfirmsWithoutTheOldStreamAndKeepsTheEditAcrossRollback(Fault fault) {
         injectFault(oldStream, fault);
         SimulatedTablet ana = simulation.connectTablet("ana");
+        publishOn(newStream);
         publishOn(newStream);
         assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
         long answerId = confirmEdit(ana, newStream);
@@ -72,6 +74,7 @@ class UnroutedStreamTest {
         cluster.removeQuorum(oldStream);
 
         SimulatedTablet ana = simulation.connectTablet("ana");
+        publishOn(newStream);
         assertThat(ana.receivedWrites).isEmpty();
         publishOn(newStream);
 
@@ -87,10 +90,38 @@ class UnroutedStreamTest {
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
 
         publishOn(newStream);
-        assertThat(publishOn(newStream)).isEqualTo(discardedId);
         assertThat(answer).isNotDone();
+        assertThat(publishOn(newStream)).isGreaterThan(discardedId).isEqualTo(answer.getNow(0L));
+    }
 
-        assertThat(publishOn(newStream)).isEqualTo(answer.getNow(0L));
+    @Test
+    void staysAboveADiscardedCheckpointThatNoGatewayHasSeen() {
+        long discardedId = simulation.source.getLastCheckpointId() + (100 << 16);
+        cluster.removeQuorum(oldStream);
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+
+        publishOn(newStream);
+        publishOn(newStream);
+
+        assertThat(answer.getNow(0L)).isGreaterThan(discardedId);
+        assertThat(ana.client.getCheckpointId()).isGreaterThan(discardedId);
+    }
+
+    @Test
+    void waitsForTheOldStreamAgainOnceItHasLiftedItsFence() {
+        confirmEdit(simulation.connectTablet("ana"), newStream);
+
+        // The gateway's copy of the metadata still shows the fence.
+        oldStream.consumeEvents(Integer.MAX_VALUE);
+        CompletableFuture<Long> answer =
+                simulation.hubs.get(1).requestCheckpoint(ObservedRequest.computeUserKey("ana"), false);
+        simulation.advanceTime(0);
+        cluster.bumpSentinel();
+        newStream.consumeEvents(Integer.MAX_VALUE);
+        simulation.advanceTime(400);
+
+        assertThat(answer).isNotDone();
     }
 
     @Test
@@ -127,6 +158,10 @@ class UnroutedStreamTest {
         assertThat(answer).isNotDone();
 
         long expectedId = publishOn(routedStream);
+        if (!answer.isDone()) {
+            // The first bypass sets the fence, and needs a bump above it.
+            expectedId = publishOn(routedStream);
+        }
 
         assertThat(answer).isCompletedWithValue(expectedId);
         assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);

@@ -306,7 +306,8 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
             if (request.ruleSet().equals(ruleSet)) {
                 context.sentinel().recordDelivery(request, fetchedAtNanos);
                 // The stream has yet to validate the counter.
-                long checkpointId = CheckpointIds.fromCounter(Math.min(bump.counter(), CheckpointIds.MAX_COUNTER));
+                long checkpointId =
+                        CheckpointIds.fromCounter(Math.min(bump.getCheckpointCounter(), CheckpointIds.MAX_COUNTER));
                 fetchedRequests.add(new ObservedRequest(request.userKey(), request.nonce(), checkpointId));
                 trace.recordEvent(TracePoint.FETCHED, request.nonce(), checkpointId, fetchedAtNanos);
             }

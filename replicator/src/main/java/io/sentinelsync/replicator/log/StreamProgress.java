@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stream's state after a log entry. With the document index, it is all that a new leader needs.
  *
- * @param highestCounter the counter of the last accepted sentinel event, kept when the position is lost
+ * @param highestCounter the checkpoint counter of the last accepted sentinel event, kept when the position is lost
  * @param position null from the start of a snapshot until its cursor has delivered two sentinel events
  */
 public record StreamProgress(

@@ -19,15 +19,21 @@ final class SentinelValidator {
     /**
      * Returns null if {@code event} is a valid direct successor of {@code previous}.
      *
-     * @param passedCounter a counter that the sentinel is known to have reached before this write, or 0
+     * @param highestCounter the checkpoint counter of the stream's last accepted event
+     * @param counterAtIssue for an own barrier, the highest checkpoint counter or floor that was known at its issue, else 0
      */
     @Nullable
-    Reason findProblem(@Nullable SentinelId previous, StreamEvent.Sentinel event, long passedCounter) {
+    Reason findProblem(
+            @Nullable SentinelId previous, StreamEvent.Sentinel event, long highestCounter, long counterAtIssue) {
         SentinelVerdict verdict = SentinelClassifier.classifyEvent(previous, event.content(), event.knownEpoch());
         if (verdict instanceof SentinelVerdict.Next next) {
             if (lastDamage != null && next.document().epoch() <= lastDamage.epoch()) {
                 return reportDamage(lastDamage);
             }
+            // A floor can be a fence that the writer has yet to pass, so a barrier below a fence proves no restore.
+            boolean isAboveFences =
+                    next.document().getCheckpointCounter() >= event.knownEpoch().computeCounterAboveFences();
+            long passedCounter = isAboveFences ? Math.max(highestCounter, counterAtIssue) : highestCounter;
             return SentinelClassifier.checkFirstBarrier(next.document(), passedCounter)
                     .map(this::reportDamage)
                     .orElse(null);

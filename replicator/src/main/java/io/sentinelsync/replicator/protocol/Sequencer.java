@@ -104,11 +104,11 @@ final class Sequencer {
     /** Applies an accepted sentinel event. Requests are not kept during a snapshot, whose end reaches every tablet. */
     void observeSentinel(SentinelDocument sentinel) {
         checkState(
-                sentinel.counter() > highestCounter,
+                sentinel.getCheckpointCounter() > highestCounter,
                 "counter=%s does not exceed highestCounter=%s",
-                sentinel.counter(),
+                sentinel.getCheckpointCounter(),
                 highestCounter);
-        highestCounter = sentinel.counter();
+        highestCounter = sentinel.getCheckpointCounter();
         if (state != StreamState.STREAMING || unansweredRequests.size() >= MAX_UNANSWERED_REQUESTS) {
             return;
         }

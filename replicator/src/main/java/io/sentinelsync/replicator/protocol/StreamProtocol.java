@@ -19,7 +19,7 @@ import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
-import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -58,6 +58,7 @@ public final class StreamProtocol {
     private final CursorSupervisor cursor;
     private final SourceContact contact;
     private final BarrierScheduler barriers;
+    private final FenceTracker fences;
     private final CommitPacer pacer;
     private final SnapshotScanner scanner;
     private final SentinelValidator validator;
@@ -97,6 +98,7 @@ public final class StreamProtocol {
                 nowNanos);
         contact = new SourceContact(stallTimeoutNanos, nowNanos);
         barriers = new BarrierScheduler(streamId, random, effects);
+        fences = new FenceTracker(streamId, barriers);
         pacer = new CommitPacer(settings, effects, nowNanos);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
         validator = new SentinelValidator(effects);
@@ -276,6 +278,11 @@ public final class StreamProtocol {
         return !areChangesPaused && log.getUncommittedBytes() < limits.appendBytes();
     }
 
+    /** Returns the fence that the caller must lift in the metadata before the stream can publish. */
+    public @Nullable StreamFence getFenceToLift() {
+        return fences.getFenceToLift();
+    }
+
     public boolean isRetired() {
         return sequencer.getState() == StreamState.RETIRED;
     }
@@ -328,10 +335,13 @@ public final class StreamProtocol {
         switch (position.observeSentinel(event, isOwnBarrier, nowNanos)) {
             case APPLY -> {
                 SentinelId previous = position.getLastSentinel();
-                Reason problem =
-                        validator.findProblem(previous, event, isOwnBarrier ? barriers.getCounterAtIssue() : 0);
+                Reason problem = validator.findProblem(
+                        previous,
+                        event,
+                        sequencer.getHighestCounter(),
+                        isOwnBarrier ? barriers.getCounterAtIssue() : 0);
                 if (problem == null) {
-                    applySentinel(event.token(), (SentinelDocument) event.content(), isOwnBarrier, nowNanos);
+                    applySentinel(event, (SentinelDocument) event.content(), isOwnBarrier, nowNanos);
                 } else if (previous != null) {
                     restartSnapshot(problem, nowNanos);
                 }
@@ -341,9 +351,10 @@ public final class StreamProtocol {
         }
     }
 
-    private void applySentinel(ResumeToken token, SentinelDocument sentinel, boolean isOwnBarrier, long nowNanos) {
+    private void applySentinel(
+            StreamEvent.Sentinel event, SentinelDocument sentinel, boolean isOwnBarrier, long nowNanos) {
         markProgress(nowNanos);
-        position.advancePosition(token, sentinel.getId(), nowNanos);
+        position.advancePosition(event.token(), sentinel.getId(), nowNanos);
         sequencer.observeSentinel(sentinel);
         if (isOwnBarrier) {
             barriers.markObserved(nowNanos);
@@ -353,7 +364,9 @@ public final class StreamProtocol {
             return;
         }
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
-        if (scanner.allowsCheckpoint(nowNanos) && sequencer.createCheckpoint(floorCheckpointId)) {
+        if (scanner.allowsCheckpoint(nowNanos)
+                && fences.admitCheckpoint(event.knownEpoch(), sentinel.getCheckpointCounter(), nowNanos)
+                && sequencer.createCheckpoint(floorCheckpointId)) {
             boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
             if (isFirstOfTerm) {
                 hasPublishedOwnBarrier = true;

@@ -43,7 +43,8 @@ public final class RepairPlanner {
             return new Done();
         }
         long usedEpoch = adoptValue(observed.epoch());
-        long usedCounter = observed instanceof SentinelDocument document ? adoptValue(document.counter()) : 0;
+        long usedCounter =
+                observed instanceof SentinelDocument document ? adoptValue(document.getCheckpointCounter()) : 0;
         if (usedEpoch < latest.epoch()) {
             // The write requires the observed, earlier epoch, so however late it arrives it overwrites no later one.
             return new WriteSentinel(new SentinelDocument(latest.epoch(), latest.floor(), nonce, List.of(), List.of()));

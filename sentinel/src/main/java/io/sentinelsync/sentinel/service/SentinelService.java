@@ -142,6 +142,15 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
+    public CompletableFuture<?> fenceStream(StreamId streamId) {
+        return context.getMetadata().update((snapshot, changes) -> {
+            if (snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+                SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes);
+            }
+        });
+    }
+
+    @Override
     public void recordDelivery(Stamp stamp, long fetchedAtNanos) {
         deliveryTimer.recordDelivery(stamp, fetchedAtNanos);
     }

@@ -2,8 +2,10 @@ package io.sentinelsync.sentinel.service;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ClockCounter;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -25,6 +27,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
+import org.bson.BsonInt64;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +47,12 @@ final class SentinelUpdater {
     private final Set<Long> epochsBeingReplaced = ConcurrentHashMap.newKeySet();
     private CompletableFuture<?> ceilingUpdate = CompletableFuture.completedFuture(true);
     private long lastAcknowledgedCounter;
+
+    /** The sentinel's offset, as last read or written. */
+    private long offset;
+
+    /** A checkpoint counter that the sentinel was seen to have reached, with {@link #offset}. */
+    private long reachedCounter;
 
     SentinelUpdater(
             SentinelStore store, Metadata metadata, EventLog eventLog, OwnershipGuard guard, InstantSource clock) {
@@ -65,14 +74,17 @@ final class SentinelUpdater {
         // After a restore from backup, the lower bound stops this writer from issuing a counter twice.
         long minCounter = Math.max(epoch.floor(), lastAcknowledgedCounter);
         BsonDocument fields = guard.getOwner().addName(SentinelDocument.encodeBumpFields(generateNonce(), stamps));
-        OptionalLong counter = store.bumpSentinel(epoch.epoch(), minCounter, epoch.ceiling(), fields);
+        OptionalLong counter = bumpAboveFences(epoch, minCounter, fields);
+        if (counter.isEmpty()) {
+            counter = store.bumpSentinel(epoch.epoch(), minCounter, epoch.ceiling() - offset, fields);
+        }
         if (counter.isEmpty()) {
             handleMismatch(epoch, minCounter);
             return false;
         }
         long newCounter = counter.getAsLong();
         lastAcknowledgedCounter = newCounter;
-        UnaryOperator<SentinelEpoch> raise = createCeilingRaise(epoch, newCounter);
+        UnaryOperator<SentinelEpoch> raise = createCeilingRaise(epoch, newCounter + offset);
         if (ceilingUpdate.isDone() && !raise.apply(epoch).equals(epoch)) {
             // The next bump retries a failed update.
             ceilingUpdate = updateEpoch(raise);
@@ -80,9 +92,9 @@ final class SentinelUpdater {
         return true;
     }
 
-    /** Returns the counter of the last bump that the source acknowledged to this node. */
-    long getLastAcknowledgedCounter() {
-        return lastAcknowledgedCounter;
+    /** Returns the checkpoint ID of the last bump that the source acknowledged to this writer. */
+    long getLastAcknowledgedCheckpointId() {
+        return CheckpointIds.fromCounter(lastAcknowledgedCounter + offset);
     }
 
     void reportDamage(long epoch, String reason) {
@@ -102,14 +114,55 @@ final class SentinelUpdater {
         });
     }
 
+    /**
+     * Writes a bump that also raises the offset, if the checkpoint counter has yet to pass a fence. Returns empty if it
+     * wrote none; an ordinary bump then follows, so that a conflict with another writer delays no stamp.
+     */
+    private OptionalLong bumpAboveFences(SentinelEpoch epoch, long minCounter, BsonDocument fields) {
+        if (reachedCounter < epoch.floor()) {
+            offset = 0;
+            reachedCounter = epoch.floor();
+        }
+        long targetCounter = epoch.computeCounterAboveFences();
+        if (reachedCounter >= targetCounter || !metadata.getSnapshot().isEnabled(FeatureLevel.LEVEL_3)) {
+            return OptionalLong.empty();
+        }
+        if (targetCounter > epoch.ceiling() && ceilingUpdate.isDone() && isSkipDue(targetCounter)) {
+            ceilingUpdate = updateEpoch(SentinelEpoch::reserveAboveFences);
+        }
+        if (!(SentinelDocument.parse(store.readSentinel()) instanceof SentinelDocument current)
+                || current.epoch() != epoch.epoch()
+                || current.counter() < minCounter
+                || current.getCheckpointCounter() > epoch.ceiling()) {
+            return OptionalLong.empty();
+        }
+        offset = current.offset();
+        reachedCounter = current.getCheckpointCounter();
+        long newOffset = targetCounter - current.counter() - 1;
+        if (newOffset <= offset || targetCounter > epoch.ceiling()) {
+            return OptionalLong.empty();
+        }
+        // The write requires exactly the counter that was read, so however late it arrives it lowers no offset.
+        OptionalLong counter = store.bumpSentinel(
+                epoch.epoch(),
+                current.counter(),
+                current.counter() + 1,
+                fields.clone().append(SentinelDocument.OFFSET_FIELD, new BsonInt64(newOffset)));
+        if (counter.isPresent()) {
+            offset = newOffset;
+            reachedCounter = targetCounter;
+        }
+        return counter;
+    }
+
     private void handleMismatch(SentinelEpoch epoch, long minCounter) throws InterruptedException, ExecutionException {
         Bytes observed = guard.readSentinel();
         guard.throwIfRefused();
         if (SentinelDocument.parse(observed) instanceof SentinelDocument document
                 && document.epoch() == epoch.epoch()
-                && document.counter() == epoch.ceiling()) {
+                && document.getCheckpointCounter() == epoch.ceiling()) {
             // The bumps used up the reserve while the metadata had no quorum. Nothing is damaged.
-            updateEpoch(createCeilingRaise(epoch, document.counter())).get();
+            updateEpoch(createCeilingRaise(epoch, epoch.ceiling())).get();
             return;
         }
         String reason =
@@ -142,7 +195,7 @@ final class SentinelUpdater {
                                 update.next().epoch()));
             }
         } else if (step instanceof WriteSentinel write
-                && isRepairDue(latest)
+                && isSkipDue(latest.floor())
                 && store.replaceSentinel(
                         observed, guard.getOwner().addName(write.document().toBsonDocument()))) {
             updateEpoch(current -> current.markInstalled(latest.epoch())).get();
@@ -156,9 +209,9 @@ final class SentinelUpdater {
         }
     }
 
-    /** Each epoch takes at least one second's worth of counters, so faster repairs would outrun the clock. */
-    private boolean isRepairDue(SentinelEpoch epoch) {
-        return epoch.floor() <= ClockCounter.fromInstant(clock.instant()) || repairLimiter.tryAcquire();
+    /** Each epoch or fence skips at least one second's worth of counters, so more frequent ones would outrun the clock. */
+    private boolean isSkipDue(long nextCounter) {
+        return nextCounter <= ClockCounter.fromInstant(clock.instant()) || repairLimiter.tryAcquire();
     }
 
     private CompletableFuture<Void> replaceEpoch(UnaryOperator<SentinelEpoch> transition, String reason) {

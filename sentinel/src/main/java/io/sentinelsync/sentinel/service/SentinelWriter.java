@@ -12,7 +12,6 @@ import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
-import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
@@ -171,7 +170,7 @@ final class SentinelWriter implements AutoCloseable {
             writeTimer.record(endNanos - startNanos, NANOSECONDS);
             bumpCounter.increment();
             stampCounter.increment(stamps.size());
-            long checkpointId = CheckpointIds.fromCounter(updater.getLastAcknowledgedCounter());
+            long checkpointId = updater.getLastAcknowledgedCheckpointId();
             trace.recordEvent(TracePoint.BUMP_STARTED, checkpointId, lastBumpEndNanos, startNanos);
             trace.recordEvent(TracePoint.BUMP_WRITTEN, checkpointId, 0, endNanos);
         }

@@ -86,7 +86,7 @@ final class SourceTakeover {
         long usedEpoch = Math.max(exported.epoch(), RepairPlanner.adoptValue(parsed.epoch()));
         // A running owner issues further counters until the write below.
         long sentinelBound = parsed instanceof SentinelDocument document
-                ? RepairPlanner.adoptValue(document.counter()) + SentinelEpoch.MIN_RESERVED_COUNTERS
+                ? RepairPlanner.adoptValue(document.getCheckpointCounter()) + SentinelEpoch.MIN_RESERVED_COUNTERS
                 : 0;
         long usedCounter = Math.max(clockCounter, Math.max(exported.ceiling(), sentinelBound));
         SentinelEpoch next = SentinelEpoch.readFrom(metadata.update((snapshot, changes) -> changes.put(

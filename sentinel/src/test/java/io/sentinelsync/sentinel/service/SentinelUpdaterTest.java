@@ -8,9 +8,13 @@ import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.RawBson;
 import java.time.Duration;
@@ -31,7 +35,7 @@ class SentinelUpdaterTest {
     @AfterEach
     void checkThatCountersOnlyRose() {
         assertThat(database.getEvents())
-                .map(SentinelDocument::counter)
+                .map(SentinelDocument::getCheckpointCounter)
                 .isSorted()
                 .doesNotHaveDuplicates();
     }
@@ -145,6 +149,77 @@ class SentinelUpdaterTest {
 
         assertThat(writeBump(updater).counter()).isEqualTo(counter + 1);
         assertThat(recordedEvents).isEmpty();
+    }
+
+    @Test
+    void passesFenceWithConsecutiveCountersInSameEpoch() {
+        writeBump(updater);
+        long boundId = fenceStream(1);
+
+        writeBump(updater);
+        SentinelDocument bump = writeBump(updater);
+
+        assertThat(bump.getCheckpointId()).isEqualTo(boundId + CheckpointIds.fromCounter(1));
+        assertThat(bump.getId().isSuccessorOf(database.getEvents().get(2).getId()))
+                .isTrue();
+        assertThat(SentinelClassifier.classifyEvent(null, bump, getEpoch())).isInstanceOf(SentinelVerdict.Next.class);
+        assertThat(writeBump(createUpdater(new FakeSentinelStore(database))).offset())
+                .isEqualTo(bump.offset());
+        assertThat(recordedEvents).isEmpty();
+    }
+
+    @Test
+    void keepsLaterOffsetWhenWriterPausedBeforeRaisingIt() {
+        writeBump(updater);
+        fenceStream(1);
+        writeBump(updater);
+        var pausedStore = new FakeSentinelStore(database);
+        pausedStore.beforeWrite = () -> {
+            pausedStore.beforeWrite = () -> {};
+            writeBump(updater);
+            fenceStream(2);
+            writeBump(updater);
+            writeBump(updater);
+        };
+
+        SentinelDocument bump = writeBump(createUpdater(pausedStore));
+
+        assertThat(bump.getCheckpointCounter()).isGreaterThan(getEpoch().computeCounterAboveFences());
+        assertThat(recordedEvents).isEmpty();
+    }
+
+    @Test
+    void passesFenceAgainAfterRestoreThatNoWriterNoticed() {
+        Bytes backup = writeBump(updater).toBytes();
+        long boundId = fenceStream(1);
+        writeBump(updater);
+        writeBump(updater);
+
+        var restored = new FakeSentinelStore.Database();
+        restored.restoreSentinel(backup);
+        writeBump(createUpdater(new FakeSentinelStore(restored)));
+
+        assertThat(restored.getLastEvent().getCheckpointId()).isGreaterThan(boundId);
+    }
+
+    @Test
+    void startsNextEpochAboveOffsetAndWithoutIt() {
+        writeBump(updater);
+        fenceStream(1);
+        writeBump(updater);
+        long lastId = writeBump(updater).getCheckpointId();
+        updater.reportDamage(1, "first");
+
+        SentinelDocument bump = writeBump(updater);
+
+        assertThat(List.of(bump.epoch(), bump.offset())).containsExactly(2L, 0L);
+        assertThat(bump.getCheckpointId()).isGreaterThan(lastId);
+    }
+
+    private long fenceStream(long id) {
+        var streamId = new StreamId(id);
+        metadata.update((snapshot, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes));
+        return getEpoch().findMaxCheckpointId(streamId).orElseThrow();
     }
 
     private SentinelDocument writeBump(SentinelUpdater node) {

@@ -19,7 +19,6 @@ import io.sentinelsync.sentinel.service.SentinelService;
 import io.sentinelsync.sentinel.service.SourceCommands;
 import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.admin.AdminRouter.Response;
-import io.sentinelsync.server.migration.CheckpointFloors;
 import io.sentinelsync.server.migration.MigrationCommand;
 import io.sentinelsync.server.migration.RuleSetState;
 import io.sentinelsync.server.migration.RuleSets;
@@ -77,8 +76,7 @@ public final class AdminRoutes {
         router.addRoute("GET /admin/clients", request -> status.inspectUser(request.getParameter("user")));
     }
 
-    public void addRuleSetRoutes(
-            RuleSets ruleSets, StatusCollector status, SentinelService sentinel, CheckpointFloors floors) {
+    public void addRuleSetRoutes(RuleSets ruleSets, StatusCollector status, SentinelService sentinel) {
         router.addRoute("PUT /admin/rule-sets/:name", request -> {
             sentinel.checkOwnership();
             String name = request.getParameter("name");
@@ -93,7 +91,6 @@ public final class AdminRoutes {
                 request -> ruleSets.controlMigration(
                         request.getParameter("name"), request.decodeBody(MigrationCommand.class)));
         router.addCommand("DELETE /admin/rule-sets/:name", request -> {
-            floors.recordPublishedCheckpoints(request.getParameter("name"));
             ruleSets.deleteRuleSet(request.getParameter("name"));
         });
     }

@@ -10,12 +10,11 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.StreamState;
-import io.sentinelsync.replicator.CheckpointBounds;
 import io.sentinelsync.replicator.ReplicatorClient;
 import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.server.ServerError;
 import io.sentinelsync.server.migration.MigrationPlanner.StreamHealth;
-import io.sentinelsync.source.SentinelStore;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +37,6 @@ public final class MigrationController implements AutoCloseable {
 
     private final ClusterContext context;
     private final Feeds feeds;
-    private final SentinelStore sentinelStore;
     private final StreamComparison comparison;
     private final SecureRandom random = new SecureRandom();
     private final Map<Set<StreamRecord>, MigrationPlanner> planners = new HashMap<>();
@@ -47,12 +45,10 @@ public final class MigrationController implements AutoCloseable {
     private final ExecutorService comparisonExecutor =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("deployment-check"));
 
-    public MigrationController(
-            ClusterContext context, Feeds feeds, SentinelStore sentinelStore, StreamComparison comparison) {
+    public MigrationController(ClusterContext context, Feeds feeds, StreamComparison comparison) {
         this.comparison = comparison;
         this.context = context;
         this.feeds = feeds;
-        this.sentinelStore = sentinelStore;
         PeriodicTasks.scheduleTask(executor, this::advanceRuleSets, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -142,9 +138,7 @@ public final class MigrationController implements AutoCloseable {
                     false,
                     isLost,
                     // A stream without a log cannot be sealed, but it publishes nothing more either.
-                    loss == StreamLoss.LOG
-                            ? CheckpointBounds.readSentinelCheckpointId(sentinelStore, metadata)
-                            : readFinalCheckpointId(stream.id()));
+                    loss == StreamLoss.LOG ? fenceLostStream(stream.id()) : readFinalCheckpointId(stream.id()));
         }
         return new StreamHealth(isMigrating && !isLost && isCurrent(stream.id()), isLost, OptionalLong.empty());
     }
@@ -154,6 +148,13 @@ public final class MigrationController implements AutoCloseable {
         return status.state() == StreamState.STREAMING
                 && status.checkpointId() > 0
                 && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS;
+    }
+
+    private OptionalLong fenceLostStream(StreamId streamId) {
+        MetadataSnapshot fenced = context.getMetadata()
+                .update((snapshot, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes))
+                .join();
+        return SentinelEpoch.readFrom(fenced).findMaxCheckpointId(streamId);
     }
 
     private OptionalLong readFinalCheckpointId(StreamId streamId) {

@@ -175,7 +175,7 @@ public record RuleSetState(
     }
 
     void removeFrom(MetadataSnapshot snapshot, MetadataChanges changes) {
-        CheckpointFloors.replaceEpochIfNoLogRemains(snapshot, listStreams(), changes);
+        CheckpointFloors.recordDeletion(snapshot, listStreams(), changes);
         changes.remove(RuleSetRecord.TABLE.getKey(getName()));
         changes.remove(Migration.TABLE.getKey(getName()));
         changes.remove(TokenPolicyChange.TABLE.getKey(getName()));

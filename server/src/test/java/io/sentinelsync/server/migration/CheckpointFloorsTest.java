@@ -2,11 +2,13 @@ package io.sentinelsync.server.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,10 @@ class CheckpointFloorsTest {
         RuleSetState second = createRuleSet("second", 2);
 
         metadata.update(first::removeFrom);
-        assertThat(SentinelEpoch.readFrom(metadata.getSnapshot())).isEqualTo(EPOCH);
+        assertThat(SentinelEpoch.readFrom(metadata.getSnapshot()))
+                .isEqualTo(EPOCH.addFence(first.active().id()));
+        assertThat(DeletedCheckpoints.readHighestId(metadata.getSnapshot()))
+                .isEqualTo(CheckpointIds.fromCounter(EPOCH.ceiling()));
 
         metadata.update(second::removeFrom);
         assertThat(SentinelEpoch.readFrom(metadata.getSnapshot()).floor()).isGreaterThan(EPOCH.ceiling());

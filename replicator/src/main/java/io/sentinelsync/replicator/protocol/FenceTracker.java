@@ -1,0 +1,67 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.StreamFence;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the stream's {@link StreamFence} lets it publish a checkpoint.
+ *
+ * <p>While the fence holds, gateways confirm edits without this stream. After it is lifted, the stream's backlog can
+ * still hold sentinel events with higher IDs than those answers, from a history that a restore of the source has
+ * discarded. So the stream first observes a barrier that it issued after the lift, which follows every such edit.
+ */
+final class FenceTracker {
+    private final StreamId streamId;
+    private final BarrierScheduler barriers;
+
+    /** The last generation whose lift an observed barrier followed. */
+    private long clearedGeneration;
+
+    /** The generation that the barrier with {@code awaitedBarrierIndex} clears. */
+    private long awaitedGeneration;
+
+    private long awaitedBarrierIndex;
+    private @Nullable StreamFence blockingFence;
+
+    FenceTracker(StreamId streamId, BarrierScheduler barriers) {
+        this.streamId = streamId;
+        this.barriers = barriers;
+    }
+
+    /** Returns whether a checkpoint may be created at {@code counter}. The ceiling of {@code known} must cover it. */
+    boolean admitCheckpoint(SentinelEpoch known, long counter, long nowNanos) {
+        StreamFence fence = known.findFence(streamId).orElse(null);
+        blockingFence = null;
+        if (fence == null) {
+            return true;
+        }
+        if (barriers.isObserved(awaitedBarrierIndex)) {
+            clearedGeneration = awaitedGeneration;
+        }
+        long liftedGeneration = fence.lifted() ? fence.generation() : fence.generation() - 1;
+        if (liftedGeneration > awaitedGeneration) {
+            awaitedGeneration = liftedGeneration;
+            awaitedBarrierIndex = barriers.requestBarrier();
+            // A stream that lags is fenced again soon. A barrier that waited for the outstanding one would then be
+            // above
+            // the next fence, each time.
+            barriers.issueBarrier(Math.max(counter, barriers.getCounterAtIssue()), nowNanos);
+        }
+        if (clearedGeneration >= (counter <= fence.ceiling() ? fence.generation() - 1 : fence.generation())) {
+            return true;
+        }
+        // A lift before the stream has reached the fence would replace the barrier that it still awaits.
+        blockingFence = counter > fence.ceiling() ? fence : null;
+        // The lift becomes known with a sentinel event.
+        barriers.requestSentinelEvent();
+        return false;
+    }
+
+    /** Returns the fence that has prevented the last checkpoint, unless it is lifted already. */
+    @Nullable
+    StreamFence getFenceToLift() {
+        return blockingFence == null || blockingFence.lifted() ? null : blockingFence;
+    }
+}
