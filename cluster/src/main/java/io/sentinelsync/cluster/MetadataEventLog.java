@@ -33,7 +33,9 @@ final class MetadataEventLog implements EventLog, AutoCloseable {
     private final ReplicatedMetadata metadata;
     private final MeterRegistry meters;
     private final Deque<ClusterEvent> pendingEvents = new ArrayDeque<>();
-    private boolean sending;
+    /** Completes when no event is pending or being sent. */
+    private CompletableFuture<Boolean> drained = CompletableFuture.completedFuture(true);
+
     private boolean closed;
 
     MetadataEventLog(NodeId nodeId, ReplicatedMetadata metadata, MeterRegistry meters) {
@@ -53,11 +55,16 @@ final class MetadataEventLog implements EventLog, AutoCloseable {
             pendingEvents.add(new ClusterEvent(
                     Instant.now(), nodeId, code.name(), streamId, Ascii.truncate(message, MAX_MESSAGE_LENGTH, "...")));
             dropOldestEvents();
-            if (!sending) {
-                sending = true;
+            if (drained.isDone()) {
+                drained = new CompletableFuture<>();
                 BATCH_DELAY.execute(() -> sendBatch(List.of()));
             }
         }
+    }
+
+    @Override
+    public synchronized CompletableFuture<?> flushEvents() {
+        return drained;
     }
 
     @Override
@@ -72,8 +79,11 @@ final class MetadataEventLog implements EventLog, AutoCloseable {
             dropOldestEvents();
             batch = List.copyOf(pendingEvents);
             pendingEvents.clear();
-            sending = !closed && !batch.isEmpty();
-            if (!sending) {
+            if (closed) {
+                return;
+            }
+            if (batch.isEmpty()) {
+                drained.complete(true);
                 return;
             }
         }

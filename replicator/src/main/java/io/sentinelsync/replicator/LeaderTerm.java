@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sentinelsync.cluster.ClusterContext;
@@ -63,6 +64,7 @@ final class LeaderTerm implements AutoCloseable {
     private volatile @Nullable Reason failure;
     private volatile @Nullable Reason storageStall;
     private volatile long diskBytes;
+    private @Nullable SnapshotEventAuditor eventAuditor;
     private long failedAtIndex;
     private long periodCount;
     private boolean isStallReported;
@@ -145,7 +147,7 @@ final class LeaderTerm implements AutoCloseable {
         try {
             StreamLeader current = leader;
             if (current == null) {
-                member.recordMissingEvent();
+                eventAuditor = member.createEventAuditor();
                 current = member.createLeader(log);
                 leader = current;
             } else if (current.getTermination().isDone()) {
@@ -204,6 +206,7 @@ final class LeaderTerm implements AutoCloseable {
             if (shouldSeal) {
                 protocol.sealStream(nowNanos);
             }
+            requireNonNull(eventAuditor).advanceAudit(protocol.getCommittedProgress());
             StreamFence fence = protocol.getFenceToLift();
             if (fence != null && !isSealRequested && fenceLift.isDone()) {
                 fenceLift = CheckpointBounds.liftFence(cluster.getMetadata(), fence);

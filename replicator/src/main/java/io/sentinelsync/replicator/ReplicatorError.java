@@ -7,6 +7,8 @@ public enum ReplicatorError implements ErrorCode {
     FIRST_SNAPSHOT,
     SNAPSHOT_COMPLETED,
     RESNAPSHOT_REQUESTED,
+    /** A re-snapshot's leader stopped before it had stored the event, and a later re-snapshot has replaced the cause. */
+    RESNAPSHOT_CAUSE_LOST,
     /** The source accepted the resume token but did not repeat the events that the stream had applied. */
     RESUME_MISMATCH,
     /** The sentinel's counter skipped a value, so the change stream omitted events. */

@@ -2,7 +2,6 @@ package io.sentinelsync.replicator;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.feed.FeedPublisher;
 import io.sentinelsync.cluster.feed.FeedServer;
@@ -29,14 +28,11 @@ import io.sentinelsync.replicator.log.StorageLag;
 import io.sentinelsync.replicator.log.StorageLagTracker;
 import io.sentinelsync.replicator.log.StreamStateMachine;
 import io.sentinelsync.rules.OutputTable;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -136,35 +132,13 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return new StreamLeader(context, stream, source.get(), openLog, stateMachine, index, executor);
     }
 
-    /** Records the snapshot event that earlier leaders omitted, once the metadata is readable. Call it before a leader starts. */
-    void recordMissingEvent() {
-        recordMissingEvent(
-                new SnapshotEventAuditor(
-                        stream.id(),
-                        getState().progress(),
-                        ScanPlan.readFrom(index).reason(),
-                        context.cluster().getNodeId(),
-                        Instant.now()),
-                term);
-    }
-
-    private void recordMissingEvent(SnapshotEventAuditor auditor, @Nullable LeaderTerm auditingTerm) {
-        context.cluster()
-                .getMetadata()
-                .readLatest()
-                .whenCompleteAsync(
-                        (metadata, failure) -> {
-                            if (!Objects.equals(term, auditingTerm)) {
-                                return;
-                            }
-                            if (failure == null) {
-                                auditor.findMissingEvent(metadata.list(ClusterEvent.TABLE))
-                                        .ifPresent(event -> context.recordEvent(stream.id(), event));
-                            } else {
-                                executor.schedule(() -> recordMissingEvent(auditor, auditingTerm), 1, TimeUnit.SECONDS);
-                            }
-                        },
-                        executor);
+    /** Call it before a leader starts. */
+    SnapshotEventAuditor createEventAuditor() {
+        return new SnapshotEventAuditor(
+                context.cluster(),
+                stream.id(),
+                getState().progress(),
+                ScanPlan.readFrom(index).reason());
     }
 
     long getIndexBytes() {

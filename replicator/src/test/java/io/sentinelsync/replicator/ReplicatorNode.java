@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.feed.FeedServer;
 import io.sentinelsync.cluster.feed.StorageProgress;
 import io.sentinelsync.cluster.rocks.RocksResources;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.ingest.IngestSettings;
@@ -25,6 +26,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The replicator of one test node and the services that it needs, with a source connection that can be cut. */
 final class ReplicatorNode implements AutoCloseable {
@@ -78,7 +80,15 @@ final class ReplicatorNode implements AutoCloseable {
                 settings.getIngestIntervals());
         feedServer = FeedServer.start(context);
         feeds = FeedClient.start(context);
-        EventLog discardingLog = (code, streamId, message) -> {};
+        EventLog discardingLog = new EventLog() {
+            @Override
+            public void recordEvent(ErrorCode code, StreamId streamId, String message) {}
+
+            @Override
+            public CompletableFuture<?> flushEvents() {
+                return new CompletableFuture<>();
+            }
+        };
         ClusterContext lossyContext = Reflection.newProxy(
                 ClusterContext.class,
                 (proxy, method, arguments) -> discardsEvents && method.getName().equals("getEventLog")

@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -275,6 +276,37 @@ class ReplicatorServiceIT {
         startStream(Long.MAX_VALUE);
         waitForState(StreamState.STREAMING);
         waitForEvent(ReplicatorError.RESNAPSHOT_REQUESTED);
+    }
+
+    @Test
+    void recordsResnapshotsThatEndedBeforeTheirLeaderStoredAnyEvent() {
+        startStream(Long.MAX_VALUE);
+        waitForState(StreamState.STREAMING);
+        createClient().requestResnapshot(STREAM_ID).join();
+        waitUntil(() -> getMetadata()
+                .getSnapshot()
+                .list(SnapshotEventAuditor.Coverage.TABLE)
+                .contains(new SnapshotEventAuditor.Coverage(STREAM_ID, 1, true)));
+        nodes.values().forEach(node -> node.discardsEvents = true);
+        for (int count = 0; count < 2; count++) {
+            createClient().requestResnapshot(STREAM_ID).join();
+            waitForState(StreamState.STREAMING);
+        }
+        nodes.values().forEach(ReplicatorNode::close);
+        cluster.stopNodes(0, 1, 2);
+
+        cluster.startNodes(0, 1, 2);
+        startStream(Long.MAX_VALUE);
+
+        waitForEvent(ReplicatorError.RESNAPSHOT_CAUSE_LOST);
+        assertThat(waitForState(StreamState.STREAMING).resnapshotCount()).isEqualTo(3);
+        waitUntil(() -> Collections.indexOfSubList(
+                        getMetadata().getSnapshot().list(ClusterEvent.TABLE).stream()
+                                .map(ClusterEvent::code)
+                                .filter(code -> code.contains("SNAPSHOT"))
+                                .toList(),
+                        List.of("RESNAPSHOT_CAUSE_LOST", "RESNAPSHOT_REQUESTED", "SNAPSHOT_COMPLETED"))
+                >= 0);
     }
 
     @Test

@@ -2,8 +2,10 @@ package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.ResumePosition;
+import io.sentinelsync.replicator.log.StreamProgress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,18 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Chains entries by hash, appends them without waiting, and tracks those that have not committed. */
 final class LogWriter {
-    private record UncommittedEntry(long size, List<Runnable> commitActions) {}
+    private record UncommittedEntry(long size, StreamProgress progress, List<Runnable> commitActions) {}
 
     private final Sequencer sequencer;
     private final IndexOverlay index;
     private final StreamEffects effects;
     private final Deque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
     private final List<Runnable> commitActions = new ArrayList<>();
+    private StreamProgress committedProgress;
     private long lastHash;
     private long uncommittedBytes;
 
-    LogWriter(long lastHash, Sequencer sequencer, IndexOverlay index, StreamEffects effects) {
-        this.lastHash = lastHash;
+    LogWriter(AppliedState applied, Sequencer sequencer, IndexOverlay index, StreamEffects effects) {
+        lastHash = applied.head().position().hash();
+        committedProgress = applied.progress();
         this.sequencer = sequencer;
         this.index = index;
         this.effects = effects;
@@ -39,7 +43,7 @@ final class LogWriter {
         LogEntry entry = sequencer.finishEntry(lastHash, position);
         Bytes encoded = isCompressed ? entry.encodeCompressed() : entry.encode();
         lastHash = encoded.computeHash();
-        uncommittedEntries.add(new UncommittedEntry(size, List.copyOf(commitActions)));
+        uncommittedEntries.add(new UncommittedEntry(size, entry.progress(), List.copyOf(commitActions)));
         uncommittedBytes += size;
         commitActions.clear();
         effects.appendEntry(encoded, !entry.requests().isEmpty());
@@ -50,6 +54,11 @@ final class LogWriter {
         uncommittedBytes -= entry.size();
         index.releaseEntry();
         entry.commitActions().forEach(Runnable::run);
+        committedProgress = entry.progress();
+    }
+
+    StreamProgress getCommittedProgress() {
+        return committedProgress;
     }
 
     int getUncommittedCount() {

@@ -15,6 +15,7 @@ import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -89,7 +90,7 @@ public final class StreamProtocol {
         index = new IndexOverlay(appliedIndex, random.nextLong());
         index.setCacheBytes(limits.cacheBytes());
         sequencer = new Sequencer(ruleSet, applied.progress(), index);
-        log = new LogWriter(applied.head().position().hash(), sequencer, index, effects);
+        log = new LogWriter(applied, sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), nowNanos);
         cursor = new CursorSupervisor(
                 cursorId -> effects.openCursor(cursorId, position.beginCursor()),
@@ -276,6 +277,11 @@ public final class StreamProtocol {
     /** Returns false while the caller must stop fetching events, because too much is uncommitted or changes are paused. */
     public boolean hasAppendCapacity() {
         return !areChangesPaused && log.getUncommittedBytes() < limits.appendBytes();
+    }
+
+    /** Returns the state after the last entry that has committed and whose events are recorded. */
+    public StreamProgress getCommittedProgress() {
+        return log.getCommittedProgress();
     }
 
     /** Returns the fence that the caller must lift in the metadata before the stream can publish. */
