@@ -127,6 +127,9 @@ public final class GatewayService implements AutoCloseable {
                         threads.urgentSignatureExecutor,
                         threads.backgroundExecutor),
                 hubs,
+                () -> cluster.getMetadata()
+                        .readLatest()
+                        .thenAcceptAsync(this::applyMetadata, threads.backgroundExecutor),
                 new ConnectionRegistry(settings.limits().maxConnections()),
                 environment.sendBudget(),
                 new UploadBudget(settings.limits()),

@@ -199,6 +199,28 @@ class HttpEndpointTest {
     }
 
     @Test
+    void reportsRuleSetAsMissingOnlyAfterReadingLatestMetadata() throws Exception {
+        gateway.cluster.dropMetadataListeners();
+        gateway.cluster.putRuleSet(new RuleSetRecord(
+                "north",
+                TokenPolicy.ofAudience(ModelCluster.AUDIENCE),
+                gateway.cluster.createStream().getId(),
+                null,
+                0,
+                0,
+                0));
+        gateway.cluster.publishCheckpoint();
+        HttpRequest.Builder request = gateway.createRequest("/rule-sets/north/write-checkpoint2.json", "ana", null);
+
+        gateway.cluster.setReachable(false);
+        assertError(request, 503, "Retry");
+        gateway.cluster.setReachable(true);
+
+        assertThat(gateway.publishUntilAnswered(gateway.sendRequest(request)).statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
     void namesTheCauseOfBadRequests() throws Exception {
         assertError(gateway.createRequest("/sync/stream", "ana", "{"), 400, "not valid JSON");
         assertError(gateway.createRequest("/sync/stream", "ana", "[".repeat(10_000)), 400, "nesting depth");

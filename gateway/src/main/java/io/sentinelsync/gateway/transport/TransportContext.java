@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * What the handlers of every socket share.
  *
  * @param hubs the current rule sets by name, a thread-safe map
+ * @param hubRefresher updates {@code hubs} with metadata that is read after the call
  */
 public record TransportContext(
         TokenVerifier tokenVerifier,
         Map<String, RuleSetHub> hubs,
+        Supplier<CompletableFuture<?>> hubRefresher,
         ConnectionRegistry connections,
         SendBudget sendBudget,
         UploadBudget uploadBudget,
@@ -84,6 +86,10 @@ public record TransportContext(
             @Nullable String ruleSet, @Nullable String authorization, boolean isUrgent) {
         return tokenVerifier
                 .verifyAuthorization(authorization, isUrgent)
+                // This node's copy of the metadata can lack a rule set whose deployment has already returned.
+                .thenCompose(user -> hasHub(ruleSet, user)
+                        ? CompletableFuture.completedFuture(user)
+                        : hubRefresher.get().thenApply(unused -> user))
                 .thenApply(user -> {
                     RuleSetHub hub = ruleSet == null ? selectHubByAudience(user) : hubs.get(ruleSet);
                     if (hub == null) {
@@ -102,6 +108,12 @@ public record TransportContext(
                                 SIGNED_TOKEN_ERRORS.contains(GatewayError.fromException(failure)));
                     }
                 });
+    }
+
+    private boolean hasHub(@Nullable String ruleSet, AuthenticatedUser user) {
+        return ruleSet == null
+                ? hubs.values().stream().anyMatch(hub -> user.satisfiesPolicy(hub.getTokenPolicy()))
+                : hubs.containsKey(ruleSet);
     }
 
     private RuleSetHub selectHubByAudience(AuthenticatedUser user) {

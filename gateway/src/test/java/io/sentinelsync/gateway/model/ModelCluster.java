@@ -165,6 +165,11 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         isReachable = reachable;
     }
 
+    /** Stops notifying the current subscribers of the metadata, as when their copies lag. */
+    public void dropMetadataListeners() {
+        listeners.clear();
+    }
+
     /** Delays the replies of later storage reads until the caller completes the result. */
     public synchronized CompletableFuture<Void> holdStorageReplies() {
         storageGate = new CompletableFuture<>();

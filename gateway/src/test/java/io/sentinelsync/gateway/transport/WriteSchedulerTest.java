@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +95,7 @@ class WriteSchedulerTest {
         return new TransportContext(
                 new TokenVerifier(settings, InstantSource.system(), Runnable::run, Runnable::run, Runnable::run),
                 Map.of(),
+                CompletableFuture::allOf,
                 new ConnectionRegistry(limits.maxConnections()),
                 new SendBudget(limits.maxBufferedBytes()),
                 new UploadBudget(limits),
