@@ -59,7 +59,7 @@ Runs had 90 to 200 s of faults, on three to five nodes of one machine.
 |---|---|---|
 | 1 | P4. A recovering stream counted as empty for a client without data. After two nodes restarted with intact disks during a migration, a client that had cleared its data got a lower checkpoint with older rows from the other, paused stream. A client whose buckets were all removed takes the same path | Fixed in 68f67c1; `ReplicatorServiceIT.reportsHeadOfRecoveringLogForClientsWithoutData` |
 | 2 | P5. After a restore that kept old tokens valid, a stream's own cursor returned to the spools before its barrier arrived, and the spools sent it back. It stalled until its token expired | Fixed in 5a7a7e5; `IngestScenarioTest.resnapshotsWhenRestoreKeepsItsTokenAndReadersAreInNextEpoch` |
-| 3 | P5. A re-snapshot that started and ended within 200 ms before its leader was killed has no event in the history. The node's log and `resnapshotCount` have it | Open. `SnapshotEventAuditor` cannot tell which snapshot a completion belongs to. The checker now also accepts the count, which is a relaxation |
+| 3 | P5. A re-snapshot that started and ended within 200 ms before its leader was killed has no event in the history. The node's log and `resnapshotCount` have it | Fixed later: each leader stores how far the history covers its stream. The checker, which is outside the repository, had been relaxed to accept the count. `ReplicatorServiceIT` and `SnapshotEventAuditorTest` assert the strict rule, an event for each re-snapshot |
 
 The 15 s retention nearly hid finding 2, because the token's expiry ended the stall. Most later runs on the simulator used 900 s.
 

@@ -45,6 +45,12 @@ public final class RepairPlanner {
         long usedEpoch = adoptValue(observed.epoch());
         long usedCounter =
                 observed instanceof SentinelDocument document ? adoptValue(document.getCheckpointCounter()) : 0;
+        if (observed instanceof SentinelDocument document && document.offset() > 0 && usedCounter >= latest.floor()) {
+            // The metadata has lost a fence that the writer had passed. The margin covers bumps that are still
+            // arriving.
+            return new UpdateEpoch(
+                    latest, latest.createSuccessor(usedEpoch, usedCounter + SentinelEpoch.MIN_RESERVED_COUNTERS));
+        }
         if (usedEpoch < latest.epoch()) {
             // The write requires the observed, earlier epoch, so however late it arrives it overwrites no later one.
             return new WriteSentinel(new SentinelDocument(latest.epoch(), latest.floor(), nonce, List.of(), List.of()));

@@ -216,6 +216,22 @@ class SentinelUpdaterTest {
         assertThat(bump.getCheckpointId()).isGreaterThan(lastId);
     }
 
+    @Test
+    void continuesAboveOffsetWhenMetadataHasLostTheFence() {
+        writeBump(updater);
+        SentinelEpoch beforeFence = getEpoch();
+        fenceStream(1);
+        for (int count = 0; count < 5; count++) {
+            writeBump(updater);
+        }
+        long lastId = database.getLastEvent().getCheckpointId();
+        metadata.update((snapshot, changes) -> changes.put(SentinelEpoch.KEY, beforeFence));
+        SentinelUpdater restarted = createUpdater(new FakeSentinelStore(database));
+        restarted.reportDamage(1, "The checkpoint counter exceeds the ceiling.");
+
+        assertThat(writeBump(restarted).getCheckpointId()).isGreaterThan(lastId);
+    }
+
     private long fenceStream(long id) {
         var streamId = new StreamId(id);
         metadata.update((snapshot, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes));
