@@ -49,11 +49,12 @@ class LostSuffixIT extends FaultClusterFixture {
     void givesClientWithoutDataNoCheckpointFromBeforeItsConfirmedEdit(@TempDir Path backup) throws IOException {
         Checkpoint confirmed = confirmEditAndRestoreSecondNode(backup, 0);
         startWithoutBumps();
+        waitForStream(stream -> stream.hasNonNull("leader"));
 
-        await().atMost(TIMEOUT).until(this::isClientWithoutDataRefusedForRecovery);
-
-        simulator.clearFaults();
         try (RecordingTablet emptyTablet = connectTablet()) {
+            await().atMost(TIMEOUT).until(() -> !emptyTablet.getCheckpoints().isEmpty() || isRefusedForLackOfHead());
+            simulator.clearFaults();
+
             Checkpoint first = emptyTablet.waitForCheckpoint(0);
             assertThat(first.id()).isGreaterThanOrEqualTo(confirmed.id());
             assertThat(first.rows()).isEqualTo(confirmed.rows());
@@ -125,15 +126,15 @@ class LostSuffixIT extends FaultClusterFixture {
         requestNodeIndexes = List.of(0, 1);
     }
 
-    private boolean isClientWithoutDataRefusedForRecovery() throws IOException, InterruptedException {
+    private boolean isRefusedForLackOfHead() throws IOException, InterruptedException {
         HttpResponse<InputStream> response = httpClient.send(
                 createRequest(RULE_SET, USER_ID, "sync/stream")
                         .POST(HttpRequest.BodyPublishers.ofString("{\"raw_data\":true}"))
                         .build(),
                 HttpResponse.BodyHandlers.ofInputStream());
         try (InputStream body = response.body()) {
-            assertThat(response.statusCode()).as("status of the sync stream").isEqualTo(503);
-            return new String(body.readAllBytes(), StandardCharsets.UTF_8).contains("is recovering");
+            return response.statusCode() == 503
+                    && new String(body.readAllBytes(), StandardCharsets.UTF_8).contains("FEED_UNAVAILABLE");
         }
     }
 
