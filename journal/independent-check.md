@@ -108,3 +108,19 @@ New seeds on one machine, each against the simulator and a three-member MongoDB.
 
 Each run had 12 to 24 responses `404 RULE_SET_NOT_FOUND`, which clients retry. They persist although a stopping gateway no longer
 drops its rule sets; their cause was not traced.
+
+## Later reviews
+
+**The 404 responses.** The checker's records are outside the repository, so the cause was sought in a new run: nine clients sent requests
+to three nodes during graceful stops, kills, a start from an empty disk, a full restart and deployments. None of about 17,400 responses
+during the restarts was 404; a starting node reads the metadata before its gateway listens. Four were, from a node that had been paused
+during a deployment. A gateway decided from its own copy of the metadata, which can lag. It now reads the metadata before it answers 404.
+That the earlier responses had this cause is an inference.
+
+**The waiver after a lost log suffix** was reviewed from the description above, not from the checker's source. It is sound, with its last extension.
+Operation IDs follow from the source's order, except those of a scan. A re-snapshot inside the lost suffix therefore renumbers operations
+just as one after the restore does. The waiver keeps the full check of every validated checkpoint, and those of P3 and P4, so it cannot hide a
+wrong, early or lower checkpoint. It can hide an unrelated defect in single operations of the same buckets during the fault.
+
+It must not be extended to a minority of old disks, although one old disk and one stopped member also lose a suffix. The guarantees cover that case;
+see [the fences' entry](stream-fences.md#clients-without-data). If a re-snapshot intervenes there too, a client still fails one checksum and downloads those buckets again.
