@@ -35,6 +35,7 @@ its fence unknowingly, and a healthy stream reads no metadata for it.
 - A stream that lags by more than 500 ms is fenced again after each lift. The first version lifted each new fence at once, which replaced
   the barrier that it awaited, so the stream never published. `FenceTrackerTest` found this. It now lifts a fence only when it reaches it.
 - One old disk can cost the metadata its fence while the sentinel keeps the offset. The repair would then have started below IDs that clients hold, so it adopts the offset.
+- The seal of an incomplete log first reused the fence of an earlier bypass as its floor, which failed `DeploymentIT`. It now sets a new one, which also holds if the same outage has cost the metadata a lift.
 - A new rule set's floor is a fence that the writer may not have passed yet. Its first barrier would then look like a restore, so a barrier
   below a fence is compared only with the stream's own counter.
 

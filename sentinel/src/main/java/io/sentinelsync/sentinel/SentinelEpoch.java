@@ -111,16 +111,13 @@ public record SentinelEpoch(
     }
 
     /**
-     * Fences each of {@code streamIds} that is not fenced, and returns a bound on their checkpoint IDs. For one use inside
+     * Fences each of {@code streamIds} at the ceiling, and returns a bound on their checkpoint IDs. For one use inside
      * a metadata update.
      */
     public static long fenceStreams(List<StreamId> streamIds, MetadataSnapshot snapshot, MetadataChanges changes) {
         SentinelEpoch record = readFrom(snapshot);
-        long maxCheckpointId = 0;
         for (StreamId streamId : streamIds) {
             record = record.addFence(streamId);
-            maxCheckpointId = Math.max(
-                    maxCheckpointId, record.findMaxCheckpointId(streamId).orElseThrow());
         }
         List<StreamFence> deleted = record.fences.stream()
                 .filter(fence -> snapshot.get(StreamRecord.TABLE.getKey(fence.streamId()))
@@ -129,12 +126,12 @@ public record SentinelEpoch(
         List<StreamFence> kept = new ArrayList<>(record.fences);
         kept.removeAll(deleted.subList(0, Math.max(0, deleted.size() - MAX_DELETED_FENCE_COUNT)));
         changes.put(KEY, record.withFences(kept));
-        return maxCheckpointId;
+        return CheckpointIds.fromCounter(record.ceiling);
     }
 
-    /** Returns the record in which {@code streamId} has a fence that is not lifted. */
+    /** Returns the record in which {@code streamId} has a fence at the ceiling. That lifts an earlier one. */
     public SentinelEpoch addFence(StreamId streamId) {
-        if (findMaxCheckpointId(streamId).isPresent()) {
+        if (findMaxCheckpointId(streamId).equals(OptionalLong.of(CheckpointIds.fromCounter(ceiling)))) {
             return this;
         }
         long generation = findFence(streamId).map(StreamFence::generation).orElse(0L) + 1;

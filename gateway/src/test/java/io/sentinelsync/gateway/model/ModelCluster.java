@@ -237,7 +237,9 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
             long ceiling = CheckpointIds.toCounter(source.getLastCheckpointId()) + RESERVED_COUNTERS;
             var epoch = new SentinelEpoch(
                     1, 1, ceiling, true, SentinelEpoch.readFrom(current).fences());
-            changes.put(SentinelEpoch.KEY, epoch.addFence(streamId));
+            if (epoch.findMaxCheckpointId(streamId).isEmpty()) {
+                changes.put(SentinelEpoch.KEY, epoch.addFence(streamId));
+            }
         }));
     }
 

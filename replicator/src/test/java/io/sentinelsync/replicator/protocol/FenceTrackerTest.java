@@ -74,7 +74,7 @@ class FenceTrackerTest {
         int liftStep = 0;
         int publicationStep = 0;
         for (int step = 0; step < 50 * lagSteps; step++) {
-            if (step - liftStep >= 5) {
+            if (step - liftStep >= 5 && epoch.findMaxCheckpointId(STREAM_ID).isEmpty()) {
                 epoch = epoch.addFence(STREAM_ID);
             }
             writeBump();

@@ -144,7 +144,10 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     @Override
     public CompletableFuture<?> fenceStream(StreamId streamId) {
         return context.getMetadata().update((snapshot, changes) -> {
-            if (snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+            if (snapshot.isEnabled(FeatureLevel.LEVEL_3)
+                    && SentinelEpoch.readFrom(snapshot)
+                            .findMaxCheckpointId(streamId)
+                            .isEmpty()) {
                 SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes);
             }
         });
