@@ -15,7 +15,7 @@ source:
   delivery_delay_ms: {distribution: lognormal, mean: 3, sigma: 0.4, max: 30}
   document_write_limit_per_s: 500
   retention_s: 13
-  # 1.1 times the change events of the writers below, so a reader makes up 1 s of lag in 10 s.
+  # 1.1 times the change events of the writers, edits and bumps, so a reader makes up 1 s of lag in 10 s.
   connection_mb_s: 1.28
   snapshot_read_mb_s: 800
   empty_batch_token: false
@@ -50,17 +50,19 @@ cohorts:
 - {name: c, fraction: 0.3, link: datacenter}
 
 writers:
-- {name: planning, collection: shifts, rate: [[0, 500], [90, 500], [91, 20]]}
+- {name: planning, collection: shifts, rate: [[0, 300], [90, 300], [91, 20]]}
 
+# The edits cause over 100 bumps a second, so that 6 s of lag is as many counters as 2 s at the peak.
 edits:
-- {name: technicians, cohorts: [probe], rate: [[0, 10]], collection_weights: {shifts: 1}}
+- {name: technicians, cohorts: [probe], rate: [[0, 200]], collection_weights: {shifts: 1}}
 
 events:
-- {action: bulk_write, at_s: 10, over_s: 1, collection: shifts, count: 3300}
+- {action: bulk_write, at_s: 10, over_s: 1, collection: shifts, count: 3700}
 
+# The pause starts more than one retention period after the burst, when a spool that has copied nothing since has expired.
 faults:
-- {action: pause, at_s: 22, target: readers, duration_s: 1.5}
-- {action: rolling_restart, at_s: 30, over_s: 45}
+- {action: pause, at_s: 26, target: readers, duration_s: 1.5}
+- {action: rolling_restart, at_s: 36, over_s: 45}
 
 pass_criteria:
   invariants: [no_early_answer, no_lost_answer, whole_checkpoints, monotonic_checkpoints, exactly_once_in_order,
