@@ -140,7 +140,7 @@ public final class ServiceNode implements AutoCloseable {
         }));
 
         var storage = new StorageAdmin(cluster, feeds, config.storage());
-        var status = new StatusCollector(cluster, storage, source, config.sourceRetention());
+        var status = new StatusCollector(cluster, storage, unguardedSource, config.sourceRetention());
         addService(new HealthMonitor(cluster, status));
         routes.addStatusRoutes(cluster, status, sentinel);
         routes.addRuleSetRoutes(
