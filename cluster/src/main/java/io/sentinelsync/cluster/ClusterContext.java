@@ -5,6 +5,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.trace.TraceLog;
 
@@ -31,6 +32,8 @@ public interface ClusterContext {
 
     /** Returns the budget of this node's background work. Its time is {@link System#nanoTime}. */
     BackgroundBudget getBackgroundBudget();
+
+    DiskBudget getDiskBudget();
 
     /**
      * Returns whether this node leads the metadata group. Controllers act only there. Two nodes can briefly both return

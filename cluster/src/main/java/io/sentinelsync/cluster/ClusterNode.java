@@ -13,6 +13,7 @@ import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -33,6 +34,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
     private final Rpc rpc;
     private final MeterRegistry meters;
     private final TraceLog traceLog = new TraceLog();
+    private final DiskBudget diskBudget = new DiskBudget();
     private final BackgroundBudget backgroundBudget =
             new BackgroundBudget(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
@@ -43,7 +45,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
     private final MetadataEventLog eventLog;
     private final PlacementController placement;
     private final FeatureLevelController featureLevels;
-    private final ContentionSampler contentionSampler;
+    private final BudgetSampler budgetSampler;
 
     private ClusterNode(ClusterSettings settings, Rpc rpc, MeterRegistry meters) {
         this.settings = settings;
@@ -71,7 +73,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
         eventLog = new MetadataEventLog(settings.nodeId(), metadata, meters);
         placement = new PlacementController(this, liveness::getHealth, settings.settleTime());
         featureLevels = new FeatureLevelController(this);
-        contentionSampler = new ContentionSampler(backgroundBudget, raftHost);
+        budgetSampler = new BudgetSampler(backgroundBudget, raftHost, diskBudget, settings.dataDirectory());
     }
 
     /**
@@ -139,6 +141,11 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
     }
 
     @Override
+    public DiskBudget getDiskBudget() {
+        return diskBudget;
+    }
+
+    @Override
     public TraceLog getTraceLog() {
         return traceLog;
     }
@@ -160,7 +167,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
 
     @Override
     public void close() {
-        contentionSampler.close();
+        budgetSampler.close();
         featureLevels.close();
         placement.close();
         eventLog.close();

@@ -7,6 +7,7 @@ import io.sentinelsync.cluster.raft.RaftHost;
 import io.sentinelsync.cluster.rpc.Rpc;
 import io.sentinelsync.cluster.rpc.RpcSettings;
 import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.trace.TraceLog;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ public final class FakeClusterContext implements ClusterContext {
     private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
     private final MeterRegistry meters = new SimpleMeterRegistry();
     private final TraceLog traceLog = new TraceLog();
+    private final DiskBudget diskBudget = new DiskBudget();
     private final BackgroundBudget backgroundBudget =
             new BackgroundBudget(Runtime.getRuntime().availableProcessors(), System.nanoTime());
 
@@ -78,6 +80,11 @@ public final class FakeClusterContext implements ClusterContext {
     @Override
     public BackgroundBudget getBackgroundBudget() {
         return backgroundBudget;
+    }
+
+    @Override
+    public DiskBudget getDiskBudget() {
+        return diskBudget;
     }
 
     @Override

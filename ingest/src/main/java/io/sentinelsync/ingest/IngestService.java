@@ -18,6 +18,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -250,7 +251,10 @@ public final class IngestService implements AutoCloseable {
     }
 
     private long computeMaxBytes(Spool spool) {
-        return settings.computeMaxBytes(directory.getTotalBytes(), spool.getBytesAfter(0) + directory.getFreeBytes());
+        return settings.computeMaxBytes(
+                directory.getTotalBytes(),
+                DiskBudget.computeSpoolSpaceBytes(
+                        directory.getTotalBytes(), directory.getFreeBytes(), spool.getBytesAfter(0)));
     }
 
     private void reportEviction(SpoolStatus status) {

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term of leadership: it keeps a {@link StreamLeader} running, notifies it of metadata, other streams and
- * the disk, and hands over when the source is unreachable. Only {@link #getHealth} and {@link #usesSpools} may be called outside the stream's
+ * the disk, and hands over when the source is unreachable or the disk is low. Only {@link #getHealth} and {@link #usesSpools} may be called outside the stream's
  * executor.
  */
 final class LeaderTerm implements AutoCloseable {
@@ -59,6 +59,7 @@ final class LeaderTerm implements AutoCloseable {
     private final ScheduledExecutorService executor;
     private final StreamMeters meters;
     private final StorageStallDetector storageStalls;
+    private final DiskGuard diskGuard;
     private final Future<?> supervision;
     private volatile @Nullable StreamLeader leader;
     private volatile @Nullable Reason failure;
@@ -94,6 +95,7 @@ final class LeaderTerm implements AutoCloseable {
                 () -> diskBytes,
                 member::measureStorageLag);
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
+        diskGuard = new DiskGuard(context, stream.id());
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
     }
@@ -156,6 +158,7 @@ final class LeaderTerm implements AutoCloseable {
             if (member.getState().head().position().index() > failedAtIndex) {
                 failure = null;
             }
+            diskGuard.probeMembers();
             updateProtocol(current);
             verifyRecoveryByDisks(current);
             if (periodCount++ % PERIODS_PER_RULE_SET_PROBE == 0 && ruleSetProbe.isDone()) {
@@ -165,7 +168,8 @@ final class LeaderTerm implements AutoCloseable {
             StreamHealth health = current.getHealth();
             if ((health.sourceSilenceNanos() >= HANDOVER_SILENCE_NANOS
                             || health.stall() != null
-                            || context.sentinel().findRefusal().isPresent())
+                            || context.sentinel().findRefusal().isPresent()
+                            || cluster.getDiskBudget().isLow())
                     && !member.canLead()
                     && handover.isDone()) {
                 handover = transferLeadership();
@@ -198,7 +202,7 @@ final class LeaderTerm implements AutoCloseable {
                     .map(Reason::fromFailure)
                     .orElseGet(() -> isPaused
                             ? Reason.of(ReplicatorError.STREAM_PAUSED, PAUSE_MESSAGE.formatted(stream.id()))
-                            : checkDiskQuota()));
+                            : diskGuard.findStall(diskBytes)));
             // Keep reading once a seal is requested. Sealing can wait for a scan, so a pause for storage that has
             // lost every copy would never end.
             protocol.setScansPaused(areScansPaused && !isSealRequested);
@@ -261,16 +265,6 @@ final class LeaderTerm implements AutoCloseable {
         }
     }
 
-    private @Nullable Reason checkDiskQuota() {
-        long quotaBytes = context.settings().diskQuotaBytes();
-        return diskBytes < quotaBytes
-                ? null
-                : Reason.of(ReplicatorError.DISK_QUOTA_EXCEEDED, """
-                        The stream's log and index use diskBytes=%d of diskQuotaBytes=%d, so it has stopped reading the \
-                        source. Remedy: restore the storage nodes that retain the log, or raise the quota.\
-                        """.formatted(diskBytes, quotaBytes));
-    }
-
     /** Best effort: a stream never waits for another stream of its rule set. */
     private CompletableFuture<?> probeRuleSet(StreamLeader current) {
         return CompletableFuture.allOf(cluster.getMetadata().getSnapshot().list(StreamRecord.TABLE).stream()
@@ -296,8 +290,10 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private CompletableFuture<Void> transferLeadership(NodeId successor) {
-        String message =
-                "The node %s cannot use the source and has handed the stream to %s. Remedy: check its conditions in `status`, and its network."
+        String message = cluster.getDiskBudget().isLow()
+                ? "The node %s has a nearly full disk and has handed the stream to %s. Remedy: free or enlarge its disk."
+                        .formatted(cluster.getNodeId(), successor)
+                : "The node %s cannot use the source and has handed the stream to %s. Remedy: check its conditions in `status`, and its network."
                         .formatted(cluster.getNodeId(), successor);
         return log.transferLeadership(successor)
                 .thenRun(() ->

@@ -28,6 +28,8 @@ public enum ReplicatorError implements ErrorCode {
     SCAN_ROWS_EXPIRED,
     LOG_COMMIT_TIMEOUT,
     DISK_QUOTA_EXCEEDED,
+    /** Too few members of the stream have room on their disks. */
+    DISK_FULL,
     STREAM_PAUSED,
     /** Every copy of a partition is behind the stream's log, or none is reachable. */
     STORAGE_LAGGING,

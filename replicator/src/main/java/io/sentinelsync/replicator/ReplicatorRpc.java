@@ -35,8 +35,8 @@ final class ReplicatorRpc {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** A member's last applied checkpoint, and whether its node reaches the source. */
-    record MemberProbe(NodeId nodeId, long checkpointId, boolean canLead) {}
+    /** A member's last applied checkpoint, and whether its node can lead. Earlier releases omit {@code isDiskLow}. */
+    record MemberProbe(NodeId nodeId, long checkpointId, boolean canLead, boolean isDiskLow) {}
 
     record RowCount(OutputTable table, long count) {}
 

@@ -117,8 +117,11 @@ public final class ReplicatorService implements AutoCloseable {
         rpc.register(ReplicatorRpc.PROBE_MEMBER, streamId -> {
             StreamMember member = getMember(streamId);
             long checkpointId = member.getState().head().checkpointId();
-            return CompletableFuture.completedFuture(
-                    new ReplicatorRpc.MemberProbe(cluster.getNodeId(), checkpointId, member.canLead()));
+            return CompletableFuture.completedFuture(new ReplicatorRpc.MemberProbe(
+                    cluster.getNodeId(),
+                    checkpointId,
+                    member.canLead(),
+                    cluster.getDiskBudget().isLow()));
         });
     }
 

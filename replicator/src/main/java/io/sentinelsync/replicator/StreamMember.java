@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.feed.FeedPublisher;
@@ -82,7 +83,10 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         this.stream = stream;
         this.index = index;
         ReplicatorSettings settings = context.settings();
-        long maxLogBytes = Math.min(settings.maxLogBytes(), settings.diskQuotaBytes() / 2);
+        long maxLogBytes = Longs.min(
+                settings.maxLogBytes(),
+                settings.diskQuotaBytes() / 2,
+                context.cluster().getDiskBudget().getMaxLogBytes());
         stateMachine =
                 new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
         statusReporter = new StatusReporter(stream.id(), context.cluster().getNodeId(), index);
@@ -154,7 +158,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     boolean isRetentionExhausted() {
-        return stateMachine.getRetention().isNearlyExhausted(listLogReaders());
+        return stateMachine.getRetention().isNearlyExhausted(listLogReaders(), getLogShareBytes());
     }
 
     @Override
@@ -177,20 +181,36 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
 
     @Override
     public List<LogRetention.LogReader> listLogReaders() {
-
         Liveness liveness = context.cluster().getLiveness();
         // A node with no partitions reports Long.MAX_VALUE, and must not count as a surviving copy.
         return context.cluster().getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.STORAGE))
                 .map(node -> new LogRetention.LogReader(
-                        publisher.getStorageProgress(node.id()), liveness.isAlive(node.id()), node.failed()))
+                        publisher.getStorageProgress(node.id()),
+                        liveness.isAlive(node.id()),
+                        node.failed() || (node.needsReplacement() && !liveness.isAlive(node.id()))))
                 .filter(reader -> reader.progress().flushedIndex() != Long.MAX_VALUE)
                 .toList();
     }
 
     @Override
+    public boolean hasDiskSpace() {
+        return !context.cluster().getDiskBudget().isExhausted();
+    }
+
+    @Override
+    public long getLogShareBytes() {
+        return context.cluster().getDiskBudget().getLogShareBytes((int)
+                context.cluster().getMetadata().getSnapshot().list(StreamPlacement.TABLE).stream()
+                        .filter(placement ->
+                                placement.hasMember(context.cluster().getNodeId()))
+                        .count());
+    }
+
+    @Override
     public boolean canLead() {
-        return context.source().isReachable();
+        return context.source().isReachable()
+                && !context.cluster().getDiskBudget().isLow();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.sentinelsync.server;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sentinelsync.cluster.ClusterError;
 import io.sentinelsync.cluster.ClusterNode;
+import io.sentinelsync.cluster.PeriodicTasks;
 import io.sentinelsync.cluster.feed.FeedClient;
 import io.sentinelsync.cluster.feed.FeedServer;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -41,6 +42,8 @@ import io.sentinelsync.storage.StorageService;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +76,7 @@ public final class ServiceNode implements AutoCloseable {
     }
 
     private void startServices(NodeConfig config, Consumer<Throwable> onFatalError) {
+        addService(new ReserveFile(config.cluster().dataDirectory()));
         PrometheusMeterRegistry meters =
                 NodeMetrics.createRegistry(config.cluster().dataDirectory());
         var router = new AdminRouter(config.admin().tokens());
@@ -85,6 +89,13 @@ public final class ServiceNode implements AutoCloseable {
         Rpc rpc = addService(Rpc.start(config.rpc()));
         rpc.exportMeters(meters);
         ClusterNode cluster = addService(ClusterNode.start(config.cluster(), rpc, meters, onFatalError));
+        Future<?> compactionLimit = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(),
+                () -> rocks.limitCompactions(cluster.getDiskBudget().getSpareBytes()),
+                0,
+                200,
+                TimeUnit.MILLISECONDS);
+        addService(() -> compactionLimit.cancel(false));
         FeedClient feeds = addService(FeedClient.start(cluster));
         SentinelService sentinel = addService(SentinelService.start(
                 cluster,

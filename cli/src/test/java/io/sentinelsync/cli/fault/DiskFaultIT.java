@@ -87,10 +87,4 @@ class DiskFaultIT extends FaultClusterFixture {
         assertThat(confirmEdit().operationCount() - initial.operationCount()).isEqualTo(writeCount + 1);
         assertThat(countResnapshots()).isZero();
     }
-
-    private List<NodeId> listStoppedNodes() {
-        return listNodes().stream()
-                .filter(nodeId -> cluster.findProcess(nodeId).isEmpty())
-                .toList();
-    }
 }

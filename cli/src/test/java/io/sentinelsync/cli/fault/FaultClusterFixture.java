@@ -202,6 +202,12 @@ abstract class FaultClusterFixture {
                 .toList();
     }
 
+    List<NodeId> listStoppedNodes() {
+        return listNodes().stream()
+                .filter(nodeId -> cluster.findProcess(nodeId).isEmpty())
+                .toList();
+    }
+
     void startNodes(List<NodeId> nodeIds) {
         nodeIds.forEach(cluster::startNode);
         cluster.waitUntilJoined(nodeIds);

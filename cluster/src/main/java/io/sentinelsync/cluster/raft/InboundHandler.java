@@ -53,6 +53,20 @@ final class InboundHandler {
     }
 
     /**
+     * Returns whether {@code request} has data, or would make the leader send the data that this member lacks. Other
+     * requests let a member with a full disk keep its leader, and let that leader commit barriers. Thread-safe.
+     */
+    boolean needsDiskSpace(RaftProtocol.AppendRequest request) {
+        return request.durable()
+                && (request.body().getPreviousLog().getIndex()
+                                > member.getLastEntry().index()
+                        || request.body().getEntriesList().stream()
+                                .anyMatch(entry -> !entry.getStateMachineLogEntry()
+                                        .getLogData()
+                                        .isEmpty()));
+    }
+
+    /**
      * Returns whether a current leader contradicts an entry that this member has committed, which happens when the
      * others resumed from old disks while it was away.
      */

@@ -90,17 +90,18 @@ final class LogMaintenance {
     void purgeLog(RatisMember member) throws IOException {
         long releasedIndex = member.getAdapter().flushState();
         long retainedIndex = member.getReplicatedIndex();
+        long shareBytes = member.getGroup().getStateMachine().getLogShareBytes();
         long byteCount = 0;
         for (Map.Entry<Long, Path> segment :
                 member.getGroup().getDirectory().listSegments().descendingMap().entrySet()) {
             byteCount += segment.getValue().toFile().length();
-            if (byteCount > MAX_RETAINED_BYTES) {
+            if (byteCount > Math.min(MAX_RETAINED_BYTES, shareBytes)) {
                 retainedIndex = Math.max(retainedIndex, segment.getKey());
             }
         }
         logBytes = byteCount;
         for (PipelinedAppender appender : member.getAppenders()) {
-            if (appender.holdsPurge()) {
+            if (appender.holdsPurge() && byteCount <= shareBytes) {
                 retainedIndex = Math.min(retainedIndex, appender.getMatchIndex());
             }
         }

@@ -64,6 +64,16 @@ public interface LogStateMachine {
         return false;
     }
 
+    /** Returns false while this member must refuse its leader's entries and snapshots for lack of disk space. Must not block. */
+    default boolean hasDiskSpace() {
+        return true;
+    }
+
+    /** Returns how much log the disk can keep for other members that are behind. */
+    default long getLogShareBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns true while only throughput matters. The leader then hands over for a stopped disk, but not a slow one. Must not block. */
     default boolean isBulkLoading() {
         return false;

@@ -69,6 +69,7 @@ final class PipelinedAppender extends LogAppenderBase {
     private volatile boolean running;
     private volatile boolean followerCanLead;
     private volatile boolean syncFast;
+    private volatile boolean followerDiskFull;
     private volatile boolean followerReachesLeader = true;
     private volatile long lastUnhealthyNanos = System.nanoTime();
     private volatile long purgeHoldEndNanos = System.nanoTime();
@@ -314,7 +315,8 @@ final class PipelinedAppender extends LogAppenderBase {
             windowEntries -= entryCount;
             windowBytes -= byteCount;
             if (reply == null) {
-                restartProbing(nextIndex);
+                // A probe at the end of the log needs no snapshot, which a follower with a full disk would refuse.
+                restartProbing(followerDiskFull ? Long.MAX_VALUE : nextIndex);
                 awaitingTick = true;
             } else if (reply.getResult() == AppendResult.INCONSISTENCY) {
                 restartProbing(reply.getNextIndex());
@@ -375,6 +377,8 @@ final class PipelinedAppender extends LogAppenderBase {
                     AppendEntriesReplyProto accepted = recordReply(reply, sentNanos);
                     if (durable) {
                         syncFast = System.nanoTime() - sentNanos < SLOW_REPLY_NANOS;
+                        followerDiskFull =
+                                failure != null && ServiceException.hasCode(failure, RaftError.LOG_DISK_FULL);
                     }
                     executor.execute(false, () -> {
                         if (requestGeneration == generation && isRunning()) {

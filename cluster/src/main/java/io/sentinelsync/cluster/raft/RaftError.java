@@ -18,6 +18,8 @@ public enum RaftError implements ErrorCode {
     LOG_LINEAGE_MISMATCH,
     /** The disk or the state machine failed; the node stops. */
     LOG_FAILED,
+    /** The member accepts no entries and no snapshot until its disk has room. */
+    LOG_DISK_FULL,
     MEMBERSHIP_CHANGE_FAILED,
     LEADERSHIP_TRANSFER_FAILED,
     SNAPSHOT_TRANSFER_FAILED

@@ -261,7 +261,11 @@ final class RatisLog implements ReplicatedLog {
     }
 
     CompletableFuture<RaftProtocol.AppendReply> handleAppend(RaftProtocol.AppendRequest request) {
-        boolean mayBlock = admitMessage(request.header()).getInboundHandler().mayBlock(request);
+        InboundHandler handler = admitMessage(request.header()).getInboundHandler();
+        boolean mayBlock = handler.mayBlock(request);
+        if (!group.getStateMachine().hasDiskSpace() && handler.needsDiskSpace(request)) {
+            return failedFuture(createDiskFullError());
+        }
         return dispatchMessage(executor, mayBlock, member -> {
             member.getInboundHandler().updateEvidence(request);
             if (member.getInboundHandler().hasDiverged(request.body())) {
@@ -290,7 +294,13 @@ final class RatisLog implements ReplicatedLog {
 
     CompletableFuture<Boolean> handleChunk(RaftProtocol.SnapshotChunk chunk) {
         admitMessage(chunk.header());
-        return runSnapshotStep(() -> receiver.writeChunk(chunk));
+        return runSnapshotStep(() -> {
+            if (!group.getStateMachine().hasDiskSpace()) {
+                receiver.discardTransfer();
+                throw createDiskFullError();
+            }
+            receiver.writeChunk(chunk);
+        });
     }
 
     CompletableFuture<Boolean> handleInstall(RaftProtocol.InstallRequest request) {
@@ -461,6 +471,10 @@ final class RatisLog implements ReplicatedLog {
             throw createRecoveringError();
         }
         return member;
+    }
+
+    private ServiceException createDiskFullError() {
+        return new ServiceException(RaftError.LOG_DISK_FULL, "The disk of %s is nearly full.".formatted(group));
     }
 
     private ServiceException createRecoveringError() {

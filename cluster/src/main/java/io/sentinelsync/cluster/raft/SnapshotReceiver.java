@@ -50,6 +50,10 @@ final class SnapshotReceiver {
             DurableFiles.syncPath(path);
         }
         installer.accept(directory);
+        discardTransfer();
+    }
+
+    synchronized void discardTransfer() throws IOException {
         chunkCount = 0;
         Directories.deleteIfExists(directory);
     }

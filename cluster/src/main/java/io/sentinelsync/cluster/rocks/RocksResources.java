@@ -20,6 +20,8 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -33,6 +35,12 @@ public final class RocksResources implements AutoCloseable {
     private static final int COMPACTION_THREAD_COUNT =
             Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
 
+    /**
+     * RocksDB fails a flush that passes the allowed space, and postpones a compaction that would come within its buffer of
+     * it. Adding this to both limits only compactions.
+     */
+    private static final long UNLIMITED_BYTES = 1L << 60;
+
     static {
         loadNativeLibrary();
         Env.getDefault().setBackgroundThreads(COMPACTION_THREAD_COUNT, Priority.LOW);
@@ -42,7 +50,9 @@ public final class RocksResources implements AutoCloseable {
     private final LRUCache cache;
     private final WriteBufferManager writeBufferManager;
     private final BloomFilter bloomFilter = new BloomFilter(10);
+    private final SstFileManager fileManager;
     private final long writeBufferBytes;
+    private volatile long spareBytes = Long.MAX_VALUE;
 
     /** Write buffers take at most half of {@code memoryBytes}. */
     public RocksResources(long memoryBytes) {
@@ -50,6 +60,25 @@ public final class RocksResources implements AutoCloseable {
         cache = new LRUCache(memoryBytes, 4, false, 0.5);
         writeBufferManager = new WriteBufferManager(memoryBytes / 2, cache);
         writeBufferBytes = Math.min(64 * MIB, memoryBytes / 8);
+        try {
+            fileManager = new SstFileManager(Env.getDefault());
+        } catch (RocksDBException e) {
+            throw new IllegalStateException("Cannot create RocksDB's file manager.", e);
+        }
+        fileManager.setCompactionBufferSize(UNLIMITED_BYTES);
+    }
+
+    /** Postpones each compaction whose input, with that of the running ones, exceeds {@code spareBytes}. Thread-safe. */
+    public synchronized void limitCompactions(long spareBytes) {
+        this.spareBytes = spareBytes;
+        if (fileManager.isOwningHandle()) {
+            fileManager.setMaxAllowedSpaceUsage(
+                    UNLIMITED_BYTES + fileManager.getTotalSize() + Math.min(UNLIMITED_BYTES, spareBytes));
+        }
+    }
+
+    long getSpareBytes() {
+        return spareBytes;
     }
 
     DBOptions createDatabaseOptions() {
@@ -59,6 +88,7 @@ public final class RocksResources implements AutoCloseable {
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setWriteBufferManager(writeBufferManager)
+                .setSstFileManager(fileManager)
                 .setMaxBackgroundJobs(Math.max(2, COMPACTION_THREAD_COUNT))
                 .setMaxOpenFiles(MAX_OPEN_FILES_PER_DATABASE)
                 .setTableCacheNumshardbits(2)
@@ -120,7 +150,8 @@ public final class RocksResources implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        fileManager.close();
         writeBufferManager.close();
         bloomFilter.close();
         cache.close();

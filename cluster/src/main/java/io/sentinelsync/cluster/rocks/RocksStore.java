@@ -53,6 +53,7 @@ public final class RocksStore implements RocksReader, AutoCloseable {
     private static final String STAGING_DIRECTORY = "staging";
 
     private final Path directory;
+    private final RocksResources resources;
     private final DBOptions databaseOptions;
     private final Map<String, ColumnFamilyOptions> familyOptions = new LinkedHashMap<>();
     private final RocksDB database;
@@ -76,6 +77,7 @@ public final class RocksStore implements RocksReader, AutoCloseable {
 
     private RocksStore(RocksResources resources, Path directory, List<RocksFamily> families) {
         this.directory = directory;
+        this.resources = resources;
         Map<String, RocksFamily> familiesByName = new LinkedHashMap<>();
         familiesByName.put(RocksFamily.DEFAULT.name(), RocksFamily.DEFAULT);
         families.forEach(family -> familiesByName.put(family.name(), family));
@@ -168,9 +170,15 @@ public final class RocksStore implements RocksReader, AutoCloseable {
         compactRange(family, null, null);
     }
 
-    /** Like {@link #compactFamily}, for the files that overlap a key range; a null bound is open. */
+    /** Like {@link #compactFamily}, for the files that overlap a key range; a null bound is open. It does nothing if the disk lacks room for a copy of the family. */
     public void compactRange(RocksFamily family, byte @Nullable [] startKey, byte @Nullable [] endKey) {
-        runAction(() -> database.compactRange(getHandle(family), startKey, endKey, compactOptions));
+        runAction(() -> {
+            // RocksDB fails a manual compaction for lack of space, and then skips the next one without an error.
+            if (database.getLongProperty(getHandle(family), "rocksdb.live-sst-files-size")
+                    <= resources.getSpareBytes()) {
+                database.compactRange(getHandle(family), startKey, endKey, compactOptions);
+            }
+        });
     }
 
     /** Reads every file except blob files, and fails with DATABASE_CORRUPTED on a checksum mismatch. */
@@ -284,8 +292,11 @@ public final class RocksStore implements RocksReader, AutoCloseable {
             return new ServiceException(
                     closed.get() ? RocksError.DATABASE_CLOSED : RocksError.DATABASE_CORRUPTED, message, failure);
         }
+        // The binding has no code for a compaction that was refused for lack of space either.
+        boolean isDiskFull = status != null
+                && (status.getSubCode() == Status.SubCode.NoSpace || status.getCode() == Status.Code.Undefined);
         return new ServiceException(
-                RocksError.DATABASE_FAILED,
+                isDiskFull ? RocksError.DATABASE_DISK_FULL : RocksError.DATABASE_FAILED,
                 message + ". Remedy: check the disk and its free space, then restart the node.",
                 failure);
     }

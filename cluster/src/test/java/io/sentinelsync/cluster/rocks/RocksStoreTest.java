@@ -2,12 +2,14 @@ package io.sentinelsync.cluster.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +41,30 @@ class RocksStoreTest {
             assertThat(store.get(ROWS, KEY)).containsExactly(1);
             assertThat(store.getAll(RocksFamily.DEFAULT, List.of(KEY, new byte[] {9})))
                     .containsExactly(new byte[] {1}, null);
+        }
+    }
+
+    @Test
+    void flushesButPostponesCompactionsWithoutSpareSpace() {
+        var value = new byte[100_000];
+        try (RocksStore store = openStore()) {
+            resources.limitCompactions(0);
+            for (int seed = 0; seed < 5; seed++) {
+                new Random(seed).nextBytes(value);
+                writeValue(store, value);
+                store.flush();
+            }
+            store.compactFamily(ROWS);
+            assertThat(store.getDiskBytes(ROWS)).isGreaterThan(500_000);
+
+            resources.limitCompactions(1L << 30);
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
+                // RocksDB looks for a compaction after each flush.
+                writeValue(store, value);
+                store.flush();
+                return store.getDiskBytes(ROWS) < 500_000;
+            });
+            assertThat(store.get(ROWS, KEY)).isEqualTo(value);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.log;
 
+import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.feed.StorageProgress;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
@@ -23,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class LogRetention {
     private static final int SAMPLES_PER_CAP = 64;
 
+    /** Sizes are known only to one sample, so a lower limit would drop readers that are current. */
+    private static final int MIN_SAMPLES_PER_LIMIT = 4;
+
     /**
      * A storage node that holds partitions.
-     *
      *
      * @param isFailed whether the cluster has given up waiting for it and replaces its partitions
      */
@@ -76,33 +79,42 @@ public final class LogRetention {
     }
 
     /**
-     * Returns the lowest flushed index, after dropping readers that retain more than the cap. The most advanced reader is
-     * never dropped. Any other is dropped only if it has failed or the remaining readers have a copy of every partition;
-     * otherwise the disk quota applies.
+     * Returns the lowest flushed index, after dropping the readers for which no log is kept. If the remaining readers have
+     * a copy of every partition, a failed reader is dropped at once, and any other when it retains more than the limit.
+     * Otherwise only a failed reader beyond the limit is dropped, and the disk's budget stalls the stream. The most
+     * advanced reader is never dropped.
+     *
+     * @param shareBytes this log's share of the free space, which lowers the limit
      */
-    synchronized long selectPurgeIndex(List<LogReader> readers) {
+    synchronized long selectPurgeIndex(List<LogReader> readers, long shareBytes) {
         Deque<LogReader> retained = readers.stream()
                 .sorted(Comparator.comparingLong(LogReader::flushedIndex))
                 .collect(Collectors.toCollection(ArrayDeque::new));
         while (!retained.isEmpty()) {
             LogReader slowest = retained.remove();
-            if (retained.isEmpty()
-                    || estimateBytesAfter(slowest.flushedIndex()) <= maxLogBytes
-                    || (!slowest.isFailed() && !hasEveryPartition(retained))) {
+            boolean exceedsLimit = estimateBytesAfter(slowest.flushedIndex()) > computeLimitBytes(shareBytes);
+            boolean isDropped = hasEveryPartition(retained)
+                    ? slowest.isFailed() || exceedsLimit
+                    : slowest.isFailed() && exceedsLimit;
+            if (retained.isEmpty() || !isDropped) {
                 return slowest.flushedIndex();
             }
         }
         return 0;
     }
 
-    /** Returns whether several live readers, or the only one, are half the cap behind. Scans then wait for them. */
-    public synchronized boolean isNearlyExhausted(List<LogReader> readers) {
+    /** Returns whether several live readers, or the only one, are half the limit behind. Scans then wait for them. */
+    public synchronized boolean isNearlyExhausted(List<LogReader> readers, long shareBytes) {
         List<LogReader> liveReaders =
                 readers.stream().filter(LogReader::isAlive).toList();
         long laggingCount = liveReaders.stream()
-                .filter(reader -> estimateBytesAfter(reader.flushedIndex()) > maxLogBytes / 2)
+                .filter(reader -> estimateBytesAfter(reader.flushedIndex()) > computeLimitBytes(shareBytes) / 2)
                 .count();
         return laggingCount >= 2 || (laggingCount == 1 && liveReaders.size() == 1);
+    }
+
+    private long computeLimitBytes(long shareBytes) {
+        return Longs.constrainToRange(shareBytes, maxLogBytes / SAMPLES_PER_CAP * MIN_SAMPLES_PER_LIMIT, maxLogBytes);
     }
 
     private long estimateBytesAfter(long index) {

@@ -37,6 +37,10 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
         boolean canLead();
 
+        boolean hasDiskSpace();
+
+        long getLogShareBytes();
+
         void onLeadershipChanged(boolean isLeader);
     }
 
@@ -117,7 +121,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
                         CompletableFuture.runAsync(index::flush, flushExecutor).thenApply(unused -> appliedIndex);
             }
         }
-        return Math.min(flushedIndex, retention.selectPurgeIndex(owner.listLogReaders()));
+        return Math.min(flushedIndex, retention.selectPurgeIndex(owner.listLogReaders(), getLogShareBytes()));
     }
 
     @Override
@@ -134,6 +138,16 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     @Override
     public void reset() throws IOException {
         replaceState(null);
+    }
+
+    @Override
+    public boolean hasDiskSpace() {
+        return owner.hasDiskSpace();
+    }
+
+    @Override
+    public long getLogShareBytes() {
+        return owner.getLogShareBytes();
     }
 
     @Override

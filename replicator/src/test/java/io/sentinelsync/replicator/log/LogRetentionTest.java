@@ -23,54 +23,59 @@ class LogRetentionTest {
 
     @Test
     void retainsEntriesForSlowestNodeWithinCap() {
-        assertThat(retention.selectPurgeIndex(createReaders(990L, 850L, 1000L))).isEqualTo(850);
+        assertThat(selectPurgeIndex(retention, createReaders(990L, 850L, 1000L)))
+                .isEqualTo(850);
     }
 
     @Test
     void ignoresNodesBeyondCap() {
-        assertThat(retention.selectPurgeIndex(createReaders(0L, 700L, 900L, 950L)))
+        assertThat(selectPurgeIndex(retention, createReaders(0L, 700L, 900L, 950L)))
                 .isEqualTo(900);
     }
 
     @Test
     void neverPurgesEntriesThatNoNodeHas() {
-        assertThat(retention.selectPurgeIndex(createReaders(10L, 300L))).isEqualTo(300);
-        assertThat(retention.selectPurgeIndex(createReaders())).isZero();
+        assertThat(selectPurgeIndex(retention, createReaders(10L, 300L))).isEqualTo(300);
+        assertThat(selectPurgeIndex(retention, createReaders())).isZero();
     }
 
     @Test
     void keepsEntriesForOnlyCopyOfPartitionUntilItsNodeHasFailed() {
         List<LogRetention.LogReader> readers =
                 new ArrayList<>(List.of(createReader(100, 0, 1), createReader(200, 1, 2), createReader(1000, 2, 256)));
-        assertThat(retention.selectPurgeIndex(readers)).isEqualTo(100);
+        assertThat(selectPurgeIndex(retention, readers)).isEqualTo(100);
         readers.set(0, new LogRetention.LogReader(readers.get(0).progress(), false, true));
-        assertThat(retention.selectPurgeIndex(readers)).isEqualTo(200);
+        assertThat(selectPurgeIndex(retention, readers)).isEqualTo(200);
     }
 
     @Test
     void dropsOnlyOneOfTwoCopies() {
-        assertThat(retention.selectPurgeIndex(List.of(
-                        createReader(100, 0, 128),
-                        createReader(200, 0, 128),
-                        createReader(990, 128, 256),
-                        createReader(1000, 128, 256))))
+        assertThat(selectPurgeIndex(
+                        retention,
+                        List.of(
+                                createReader(100, 0, 128),
+                                createReader(200, 0, 128),
+                                createReader(990, 128, 256),
+                                createReader(1000, 128, 256))))
                 .isEqualTo(200);
     }
 
     @Test
     void dropsNoThirdCopy() {
-        assertThat(retention.selectPurgeIndex(List.of(
-                        createReader(100, 0, 256),
-                        createReader(200, 0, 256),
-                        createReader(300, 0, 256),
-                        createReader(1000, 1, 256))))
+        assertThat(selectPurgeIndex(
+                        retention,
+                        List.of(
+                                createReader(100, 0, 256),
+                                createReader(200, 0, 256),
+                                createReader(300, 0, 256),
+                                createReader(1000, 1, 256))))
                 .isEqualTo(300);
     }
 
     @Test
     void countsNoCopyOnNodeThatDoesNotReportItsPartitions() {
         var unknown = new LogRetention.LogReader(new StorageProgress(1000, 0, null), true, false);
-        assertThat(retention.selectPurgeIndex(List.of(createReader(100, 0, 256), unknown)))
+        assertThat(selectPurgeIndex(retention, List.of(createReader(100, 0, 256), unknown)))
                 .isEqualTo(100);
     }
 
@@ -79,16 +84,42 @@ class LogRetentionTest {
         var restarted =
                 new LogRetention(MAX_LOG_BYTES, retention.toIndexChange().value());
 
-        assertThat(restarted.selectPurgeIndex(createReaders(700L, 850L, 1000L))).isEqualTo(850);
+        assertThat(selectPurgeIndex(restarted, createReaders(700L, 850L, 1000L)))
+                .isEqualTo(850);
     }
 
     @Test
     void pausesScansOnlyWhenDroppingLaggingNodesCouldLoseEveryCopy() {
-        assertThat(retention.isNearlyExhausted(createReaders(500L, 990L, 1000L)))
+        assertThat(retention.isNearlyExhausted(createReaders(500L, 990L, 1000L), Long.MAX_VALUE))
                 .isFalse();
-        assertThat(retention.isNearlyExhausted(createReaders(500L, 850L, 1000L)))
+        assertThat(retention.isNearlyExhausted(createReaders(500L, 850L, 1000L), Long.MAX_VALUE))
                 .isTrue();
-        assertThat(retention.isNearlyExhausted(createReaders(850L))).isTrue();
+        assertThat(retention.isNearlyExhausted(createReaders(850L), Long.MAX_VALUE))
+                .isTrue();
+    }
+
+    @Test
+    void keepsNothingForFailedNodeWhosePartitionsHaveOtherCopies() {
+        var failed = new LogRetention.LogReader(createReader(900, 0, 256).progress(), false, true);
+
+        assertThat(selectPurgeIndex(retention, List.of(failed, createReader(990, 0, 256))))
+                .isEqualTo(990);
+        assertThat(selectPurgeIndex(retention, List.of(failed, createReader(990, 1, 256))))
+                .isEqualTo(900);
+    }
+
+    @Test
+    void lowersLimitToShareOfFreeSpaceButKeepsCurrentReaders() {
+        List<LogRetention.LogReader> readers = createReaders(850L, 950L, 996L, 1000L);
+
+        assertThat(retention.selectPurgeIndex(readers, 10_000)).isEqualTo(950);
+        assertThat(retention.selectPurgeIndex(readers, 0)).isEqualTo(996);
+        assertThat(retention.isNearlyExhausted(readers, 5000)).isTrue();
+        assertThat(retention.isNearlyExhausted(createReaders(1000L), 0)).isFalse();
+    }
+
+    private static long selectPurgeIndex(LogRetention retention, List<LogRetention.LogReader> readers) {
+        return retention.selectPurgeIndex(readers, Long.MAX_VALUE);
     }
 
     private static List<LogRetention.LogReader> createReaders(long... flushedIndexes) {

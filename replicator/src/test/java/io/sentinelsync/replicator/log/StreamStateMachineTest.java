@@ -73,6 +73,16 @@ class StreamStateMachineTest {
         }
 
         @Override
+        public boolean hasDiskSpace() {
+            return true;
+        }
+
+        @Override
+        public long getLogShareBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
         public boolean canLead() {
             return true;
         }

@@ -3,6 +3,7 @@ package io.sentinelsync.server.status;
 import static io.sentinelsync.server.status.Condition.Severity.CRITICAL;
 import static io.sentinelsync.server.status.Condition.Severity.WARNING;
 
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.gateway.GatewayStatistics;
@@ -62,14 +63,17 @@ final class NodeConditions {
     }
 
     private void checkDisk(NodeReport report) {
-        if (report.freeDiskBytes() < report.totalDiskBytes() / 100.0 * report.minFreeDiskPercent()) {
+        long reserveBytes = DiskBudget.computeReserveBytes(report.totalDiskBytes());
+        if (report.freeDiskBytes() < reserveBytes
+                || report.freeDiskBytes() < report.totalDiskBytes() / 100.0 * report.minFreeDiskPercent()) {
             addCondition(
                     WARNING,
                     Code.DISK_NEARLY_FULL,
-                    "has a data disk that is %.0f%% full, with %d MB free. The node stops when the disk is full."
+                    "has a data disk that is %.0f%% full, with %d MB free. Below %d MB it stops storing changes."
                             .formatted(
                                     100 - 100.0 * report.freeDiskBytes() / report.totalDiskBytes(),
-                                    report.freeDiskBytes() / 1_000_000));
+                                    report.freeDiskBytes() / 1_000_000,
+                                    reserveBytes / 1_000_000));
         }
     }
 

@@ -54,8 +54,13 @@ final class FeedFollower {
         return behindLog;
     }
 
-    /** Subscribes to the store's partitions from its position, unless that subscription exists. */
+    /** Subscribes to the store's partitions from its position, unless that subscription exists or the disk is exhausted. */
     void updateSubscription() {
+        if (environment.cluster.getDiskBudget().isExhausted()) {
+            closeSubscription();
+            waiters.setAppliedIndex(store.getHead().position().index());
+            return;
+        }
         BitSet partitions = store.getPartitions().getSubscribed();
         boolean isBackingOff = behindLog && System.nanoTime() - purgedAtNanos < RESUBSCRIBE_DELAY.toNanos();
         if (isBackingOff || (subscription != null && subscription.partitions.equals(partitions))) {

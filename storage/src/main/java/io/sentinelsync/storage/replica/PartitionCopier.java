@@ -75,9 +75,10 @@ final class PartitionCopier {
         cluster = environment.cluster;
     }
 
-    /** Returns whether a session is free and one of {@code missing} is not being copied. */
+    /** Returns whether the disk has room, a session is free and one of {@code missing} is not being copied. */
     boolean canOpenSession(BitSet missing) {
-        return !subtractSubscribed(missing).isEmpty()
+        return !cluster.getDiskBudget().isLow()
+                && !subtractSubscribed(missing).isEmpty()
                 && ownSession.availablePermits() + environment.extraCopySessions.availablePermits() > 0;
     }
 
@@ -217,6 +218,11 @@ final class PartitionCopier {
         try (var partitionImport = new PartitionImport(store)) {
             Bytes chunk = awaitResponse(requestChunk.apply(0));
             for (long chunkIndex = 1; chunk.length() > 0; chunkIndex++) {
+                if (cluster.getDiskBudget().isLow()) {
+                    throw new ServiceException(
+                            StorageError.REPLICA_UNAVAILABLE,
+                            "The disk of node=%s is nearly full.".formatted(cluster.getNodeId()));
+                }
                 environment.importThrottle.acquireBytes(chunk.length());
                 CompletableFuture<Bytes> nextChunk = requestChunk.apply(chunkIndex);
                 partitionImport.importChunk(chunk);

@@ -87,6 +87,10 @@ final class StoreMaintenance {
     /** Starts the tasks that are due. {@code requestedFloorOpId} is the floor that an operator has set, or 0. */
     void startDueTasks(long requestedFloorOpId) {
         advanceBounds(requestedFloorOpId);
+        // Even a task that frees space writes first.
+        if (environment.cluster.getDiskBudget().isExhausted()) {
+            return;
+        }
         boolean hasUnflushedEntries = store.getHead().position().index() > flushedIndex;
         if (hasUnflushedEntries
                 && flushTask.isDue(

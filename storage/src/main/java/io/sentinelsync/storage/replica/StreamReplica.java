@@ -23,6 +23,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's copy of one stream, with one thread that applies the feed and makes every decision. A store that is
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * if its start is retained, otherwise from peers.
  */
 public final class StreamReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(StreamReplica.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
 
     private final ReplicaEnvironment environment;
@@ -37,6 +40,7 @@ public final class StreamReplica {
     private final Path directory;
     private final ScheduledExecutorService executor;
     private volatile @Nullable ActiveStore activeStore;
+    private boolean awaitsDiskSpace;
 
     public StreamReplica(ReplicaEnvironment environment, StreamId streamId, Path directory) {
         this.environment = environment;
@@ -98,12 +102,17 @@ public final class StreamReplica {
     }
 
     private void reconcileStore() {
+        if (awaitsDiskSpace && !environment.cluster.getDiskBudget().isLow()) {
+            awaitsDiskSpace = false;
+            openStore(true);
+        }
         getActiveStore()
                 .ifPresent(store ->
                         store.reconcileStore(environment.cluster.getMetadata().getSnapshot()));
     }
 
     private void closeStore(boolean deleteData) {
+        awaitsDiskSpace = false;
         Optional<ActiveStore> closing = getActiveStore();
         activeStore = null;
         closing.ifPresent(store -> store.close(!deleteData));
@@ -132,8 +141,19 @@ public final class StreamReplica {
         }
     }
 
-    /** Rethrows a {@code failure} that a new copy does not repair, such as a full disk or an unknown format version. */
+    /** Rethrows a {@code failure} that a new copy does not repair, such as an I/O error or an unknown format version. */
     private void rebuildStore(ServiceException failure) {
+        if (ServiceException.hasCode(failure, RocksError.DATABASE_DISK_FULL)) {
+            LOG.warn(
+                    "{}: The store of streamId={} is closed until the disk has room, and then continues from its last flush.",
+                    failure.getCode(),
+                    streamId);
+            Optional<ActiveStore> closing = getActiveStore();
+            activeStore = null;
+            closing.ifPresent(store -> store.close(false));
+            awaitsDiskSpace = true;
+            return;
+        }
         boolean isPurged = ServiceException.hasCode(failure, FeedError.FEED_PURGED);
         if (!isPurged
                 && Stream.<ErrorCode>of(

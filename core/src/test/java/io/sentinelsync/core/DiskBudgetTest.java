@@ -1,0 +1,41 @@
+package io.sentinelsync.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The disk has 8,000 bytes, so the reserve is 1,000. */
+class DiskBudgetTest {
+    private final DiskBudget budget = new DiskBudget();
+
+    @Test
+    void leavesEachStateAboveItsThreshold() {
+        checkState(1000, false, false);
+        checkState(999, true, false);
+        checkState(499, true, true);
+        checkState(749, true, true);
+        checkState(750, true, false);
+        checkState(1249, true, false);
+        checkState(1250, false, false);
+    }
+
+    @Test
+    void logsThatGrowToTheirSharesTakeOneThirdOfSpaceAboveReserve() {
+        int logCount = 12;
+        long logBytes = 0;
+        do {
+            logBytes++;
+            budget.recordSpace(8000, 4600 - logCount * logBytes);
+        } while (logBytes < budget.getLogShareBytes(logCount));
+
+        assertThat(logCount * logBytes).isEqualTo(1200);
+    }
+
+    private void checkState(long freeBytes, boolean isLow, boolean isExhausted) {
+        budget.recordSpace(8000, freeBytes);
+        assertThat(budget.isLow()).as("isLow at freeBytes=%d", freeBytes).isEqualTo(isLow);
+        assertThat(budget.isExhausted())
+                .as("isExhausted at freeBytes=%d", freeBytes)
+                .isEqualTo(isExhausted);
+    }
+}
