@@ -60,6 +60,7 @@ final class LeaderTerm implements AutoCloseable {
     private final StreamMeters meters;
     private final StorageStallDetector storageStalls;
     private final DiskGuard diskGuard;
+    private final PauseDetector pauses = new PauseDetector(startNanos);
     private final Future<?> supervision;
     private volatile @Nullable StreamLeader leader;
     private volatile @Nullable Reason failure;
@@ -103,14 +104,10 @@ final class LeaderTerm implements AutoCloseable {
     StreamHealth getHealth() {
         StreamLeader current = leader;
         Reason lastFailure = failure;
-        if (lastFailure != null || current == null) {
-            return new StreamHealth(lastFailure, 0, 0, 0);
-        }
-        StreamHealth health = current.getHealth();
-        return health.stall() != null
-                ? health
-                : new StreamHealth(
-                        storageStall, health.lagNanos(), health.tokenAgeNanos(), health.sourceSilenceNanos());
+        StreamHealth health = lastFailure != null || current == null
+                ? StreamHealth.INITIAL.withStall(lastFailure)
+                : current.getHealth();
+        return member.correctHealth(health.stall() != null ? health : health.withStall(storageStall));
     }
 
     boolean usesSpools() {
@@ -146,6 +143,7 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private void superviseLeader() {
+        boolean isViewStale = pauses.checkViewStale(System.nanoTime());
         try {
             StreamLeader current = leader;
             if (current == null) {
@@ -159,7 +157,7 @@ final class LeaderTerm implements AutoCloseable {
                 failure = null;
             }
             diskGuard.probeMembers();
-            updateProtocol(current);
+            updateProtocol(current, isViewStale);
             verifyRecoveryByDisks(current);
             if (periodCount++ % PERIODS_PER_RULE_SET_PROBE == 0 && ruleSetProbe.isDone()) {
                 ruleSetProbe = probeRuleSet(current);
@@ -177,10 +175,12 @@ final class LeaderTerm implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             handleFailure(ServiceException.unwrapFailure(e));
         }
-        reportStall();
+        if (!isViewStale) {
+            reportStall();
+        }
     }
 
-    private void updateProtocol(StreamLeader current) {
+    private void updateProtocol(StreamLeader current, boolean isViewStale) {
         MetadataSnapshot metadata = cluster.getMetadata().getSnapshot();
         boolean isSealRequested = metadata.get(StreamRecord.TABLE.getKey(stream.id()))
                 .map(StreamRecord::sealRequested)
@@ -193,8 +193,10 @@ final class LeaderTerm implements AutoCloseable {
         boolean isPaused = !isSealRequested && PausedStreams.isPaused(metadata, stream.id());
         StorageLag storageLag = member.measureStorageLag();
         boolean areScansPaused = storageLag.pausesScans() || member.isRetentionExhausted();
-        storageStall = storageStalls.findStall(
-                storageLag, member.getState().head().hasIncompleteSnapshot(), System.nanoTime());
+        if (!isViewStale) {
+            storageStall = storageStalls.findStall(
+                    storageLag, member.getState().head().hasIncompleteSnapshot(), System.nanoTime());
+        }
         current.callProtocol((protocol, nowNanos) -> {
             protocol.observeRuleSet(floorId, 0);
             protocol.setSuspension(context.sentinel()

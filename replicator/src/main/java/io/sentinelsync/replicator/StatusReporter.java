@@ -72,17 +72,17 @@ final class StatusReporter {
                 counters);
     }
 
-    /** Reads the index. {@code leaderHealth} is null on a follower. */
+    /** Reads the index. */
     StreamStatus buildStatus(
             AppliedState applied,
-            @Nullable StreamHealth leaderHealth,
+            boolean isLeader,
+            StreamHealth health,
             boolean readsSpools,
             StorageLag storageLag,
             long logBytes) {
         StreamProgress progress = applied.progress();
         ScanPlan plan = ScanPlan.readFrom(index);
-        StreamHealth health = Objects.requireNonNullElse(leaderHealth, StreamHealth.INITIAL);
-        Reason stall = leaderHealth == null ? Reason.fromFailure(createNoLeaderError(streamId)) : health.stall();
+        Reason stall = health.stall();
         StreamState state = progress.state();
         Reason reason = state == StreamState.STREAMING ? new Reason("", "") : plan.reason();
         if (state == StreamState.RETIRED) {
@@ -96,7 +96,7 @@ final class StatusReporter {
         }
         return new StreamStatus(
                 streamId,
-                leaderHealth == null ? null : nodeId,
+                isLeader ? nodeId : null,
                 state,
                 reason.code(),
                 reason.message(),
@@ -107,7 +107,7 @@ final class StatusReporter {
                 NANOSECONDS.toMillis(storageLag.lagNanos()),
                 NANOSECONDS.toMillis(health.tokenAgeNanos()),
                 readsSpools,
-                measureOwnCursorMillis(leaderHealth != null && !readsSpools),
+                measureOwnCursorMillis(isLeader && !readsSpools),
                 estimateProgress(plan, applied.head().hasIncompleteSnapshot()),
                 progress.rejectedDocumentCount(),
                 progress.rejectedDocumentCount() == 0 ? List.of() : listRejectedDocuments(),

@@ -14,6 +14,7 @@ import io.sentinelsync.cluster.raft.ReplicatedLog;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.FeedEntry;
 import io.sentinelsync.core.StreamHead;
+import io.sentinelsync.core.StreamState;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.replicator.index.RocksIndex;
@@ -24,10 +25,13 @@ import io.sentinelsync.replicator.leader.StreamSource;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.LogFeedSource;
 import io.sentinelsync.replicator.log.LogRetention;
+import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.StorageLag;
 import io.sentinelsync.replicator.log.StorageLagTracker;
+import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.replicator.log.StreamStateMachine;
+import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.rules.OutputTable;
 import java.util.List;
 import java.util.Map;
@@ -109,10 +113,23 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         AppliedState state = getState();
         return statusReporter.buildStatus(
                 state,
-                current == null ? null : current.getHealth(),
+                current != null,
+                current != null
+                        ? current.getHealth()
+                        : correctHealth(StreamHealth.INITIAL.withStall(
+                                Reason.fromFailure(StatusReporter.createNoLeaderError(stream.id())))),
                 current != null && current.usesSpools(),
                 measureStorageLag(),
                 openLog == null ? 0 : openLog.getLogBytes());
+    }
+
+    /** Replaces the times of {@code measured} by those of the stream's distance from the head. */
+    StreamHealth correctHealth(StreamHealth measured) {
+        StreamProgress progress = getState().progress();
+        return progress.state() == StreamState.RETIRED
+                ? measured
+                : HeadTimeline.readFrom(context.cluster().getMetadata().getSnapshot())
+                        .correctHealth(measured, progress.highestCounter(), System.currentTimeMillis());
     }
 
     /** Blocks. Only the leader answers, because the index of a follower can be far behind or empty. */

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param reasonCode the error code that explains {@code state}; empty while STREAMING
  * @param reason the explanation of {@code state}; empty while STREAMING
  * @param lastSnapshotReason why the latest snapshot started, kept after it ends
- * @param lagMillis how long the latest barrier took to come back, or has been outstanding if that is longer
+ * @param lagMillis how long ago the source wrote the last sentinel event that the stream has reached; see {@link HeadTimeline}
  * @param storageLagMillis the age of the oldest log entry that no live copy of some partition has applied
- * @param tokenAgeMillis the time since the leader received the logged resume token, or took over
+ * @param tokenAgeMillis the age of the logged resume token
  * @param readsSpools false while the stream reads the source through a cursor of its own, or has no leader
  * @param ownCursorMillis how long the leader has not read the spools, counted from the first status request that saw it
  * @param snapshot null unless a snapshot is incomplete

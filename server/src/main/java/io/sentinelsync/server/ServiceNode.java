@@ -14,6 +14,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.ConnectionRebalancer;
 import io.sentinelsync.gateway.GatewayService;
 import io.sentinelsync.ingest.IngestService;
+import io.sentinelsync.replicator.HeadSampler;
 import io.sentinelsync.replicator.ReplicatorService;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.service.SentinelService;
@@ -123,6 +124,7 @@ public final class ServiceNode implements AutoCloseable {
                     rocks,
                     config.replicator()));
         }
+        addService(new HeadSampler(cluster, source));
         addService(PartitionController.start(cluster, feeds, config.storage()));
         var buckets = new StorageClient(cluster);
         addService(new MigrationController(

@@ -11,6 +11,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
+import io.sentinelsync.bench.cluster.AdminClient;
 import io.sentinelsync.bench.cluster.ClusterDescriptor;
 import io.sentinelsync.bench.cluster.LocalCluster;
 import io.sentinelsync.bench.cluster.LocalClusterSettings;
@@ -206,6 +207,10 @@ abstract class FaultClusterFixture {
         return listNodes().stream()
                 .filter(nodeId -> cluster.findProcess(nodeId).isEmpty())
                 .toList();
+    }
+
+    void runStreamCommand(String command) {
+        cluster.getAdmin().sendRequest("POST", AdminClient.formatPath("streams", RULE_SET, command), null);
     }
 
     void startNodes(List<NodeId> nodeIds) {

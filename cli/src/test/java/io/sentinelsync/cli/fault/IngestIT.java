@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
-import io.sentinelsync.bench.cluster.AdminClient;
 import io.sentinelsync.cli.fault.RecordingTablet.Checkpoint;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.simulator.SourceBehavior;
@@ -134,10 +133,6 @@ class IngestIT extends FaultClusterFixture {
 
         confirmEdit();
         assertThat(countResnapshots()).isEqualTo(2);
-    }
-
-    private void runStreamCommand(String command) {
-        cluster.getAdmin().sendRequest("POST", AdminClient.formatPath("streams", RULE_SET, command), null);
     }
 
     /** Writes until the source has truncated all that was committed before the call, and then a second time. */

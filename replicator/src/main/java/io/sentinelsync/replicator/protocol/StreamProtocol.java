@@ -302,7 +302,8 @@ public final class StreamProtocol {
                 findStall(nowNanos),
                 Math.max(barriers.getLagNanos(nowNanos), silenceNanos),
                 position.hasPosition() ? pacer.getTokenAgeNanos(nowNanos) : 0,
-                silenceNanos);
+                silenceNanos,
+                sequencer.getHighestCounter());
     }
 
     private void handleDocument(EvaluatedDocument document, long nowNanos) {

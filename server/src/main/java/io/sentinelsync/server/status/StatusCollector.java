@@ -186,7 +186,8 @@ public final class StatusCollector {
                                 .getOrDefault(stream.id().toString(), 0))
                 .sum();
         Long tokenExpiresInSeconds = sourceRetention
-                .filter(retention -> status.leader() != null)
+                // A follower knows the token's age unless it runs an earlier release, which reports 0.
+                .filter(retention -> status.leader() != null || status.tokenAgeMillis() > 0)
                 .map(retention -> Math.max(
                         0,
                         retention
@@ -207,7 +208,7 @@ public final class StatusCollector {
                 isActive ? "active" : "candidate",
                 (isActive ? RuleSetRecord.ALL_USERS_PERMILLE - candidatePermille : candidatePermille) / 10.0,
                 connectionCount,
-                tokenExpiresInSeconds,
+                status.leader() == null ? null : tokenExpiresInSeconds,
                 SpoolConditions.computeResumableSeconds(status, tokenExpiresInSeconds, spools),
                 isActive || candidate == null
                         ? MigrationView.fromActive(ruleSet)

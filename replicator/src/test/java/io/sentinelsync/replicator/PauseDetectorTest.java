@@ -1,0 +1,18 @@
+package io.sentinelsync.replicator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PauseDetectorTest {
+    private final PauseDetector detector = new PauseDetector(0);
+
+    @Test
+    void distrustsViewForTwoSecondsAfterPauseAndNeverWithoutInterruption() {
+        assertThat(LongStream.of(250, 500, 9000, 9250, 10_900, 11_000, 11_250, 15_000, 20_000, 25_000)
+                        .mapToObj(millis -> detector.checkViewStale(MILLISECONDS.toNanos(millis))))
+                .containsExactly(false, false, true, true, true, false, false, true, false, true);
+    }
+}
