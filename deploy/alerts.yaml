@@ -1,4 +1,5 @@
 # Prometheus alert rules. docs/runbook.md has a section for each.
+# A missing metric can mean a failed scrape, so an alert about something missing also requires that a node reports it.
 groups:
 - name: sentinel-sync
   rules:
@@ -7,8 +8,18 @@ groups:
     for: 1m
     labels: {severity: critical}
     annotations: {summary: The status has a critical condition}
+  - alert: NoNodeScraped
+    expr: absent(sentinelsync_cluster_coordinator)
+    for: 30s
+    labels: {severity: critical}
+    annotations: {summary: Prometheus receives no running node's metrics}
+  - alert: ScrapeFailing
+    expr: up{job="sentinel-sync"} == 0
+    for: 1m
+    labels: {severity: warning}
+    annotations: {summary: Prometheus cannot scrape a node}
   - alert: NoReadyGateway
-    expr: sum(sentinelsync_gateway_ready) < 1 or absent(sentinelsync_gateway_ready)
+    expr: max(sentinelsync_server_condition{code="NO_READY_GATEWAY"}) > 0 unless on () sentinelsync_gateway_ready > 0
     for: 15s
     labels: {severity: critical}
     annotations: {summary: No gateway accepts clients}
@@ -18,7 +29,7 @@ groups:
     labels: {severity: critical}
     annotations: {summary: A stream publishes no checkpoints}
   - alert: StreamWithoutLeader
-    expr: max(sentinelsync_server_streams) > (count(count by (stream) (sentinelsync_replicator_stalled)) or vector(0))
+    expr: max by (stream) (sentinelsync_server_condition{code="STREAM_WITHOUT_LEADER"}) > 0 unless on (stream) sentinelsync_replicator_stalled
     for: 15s
     labels: {severity: critical}
     annotations: {summary: A stream has no leader}
@@ -68,7 +79,7 @@ groups:
     labels: {severity: warning}
     annotations: {summary: A node does not answer heartbeats}
   - alert: NoCoordinator
-    expr: sum(sentinelsync_cluster_coordinator) < 1 or absent(sentinelsync_cluster_coordinator)
+    expr: max(sentinelsync_server_condition{code="NO_QUORUM"}) > 0 unless on () sentinelsync_cluster_coordinator > 0
     for: 30s
     labels: {severity: critical}
     annotations: {summary: The metadata has no leader}

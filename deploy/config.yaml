@@ -30,6 +30,7 @@ admin:
   listen: 0.0.0.0:8081
   token: ${SENTINEL_SYNC_ADMIN_TOKEN}
   previous_token: ${SENTINEL_SYNC_PREVIOUS_ADMIN_TOKEN:-}
+  read_only_token: ${SENTINEL_SYNC_READ_ONLY_TOKEN:-}
   tls: *tls
 log:
   json: true

@@ -62,7 +62,10 @@ async function pollStatus(owner) {
 /** @param {Session} owner */
 async function refreshUser(owner) {
   const { userId } = owner;
-  if (!userId) return;
+  if (!userId) {
+    renderChildren('user', []);
+    return;
+  }
   const inspection = await fetchResource(owner, `clients?${new URLSearchParams({ user: userId })}`).catch((error) => ({
     nodes: [],
     diagnosis: [`The user cannot be inspected, because the node ${error.message}.`]
@@ -128,9 +131,9 @@ function signOut(message = '') {
   renderPage();
 }
 
-/** A URL fragment is never sent to a server, so a link can carry the token. */
+/** A URL fragment is never sent to a server, so a link can carry the token. A `+` in it is no encoded space. */
 function restoreSession() {
-  const token = new URLSearchParams(location.hash.slice(1)).get('token') ?? sessionStorage.getItem('token');
+  const token = new URLSearchParams(location.hash.slice(1).replaceAll('+', '%2B')).get('token') ?? sessionStorage.getItem('token');
   history.replaceState(null, '', location.pathname);
   if (token) signIn(token);
   else signOut();

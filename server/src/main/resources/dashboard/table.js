@@ -54,7 +54,7 @@ export function formatBytes(bytes) {
   return bytes >= 1e9 ? formatNumber(bytes / 1e9, ' GB') : formatNumber(bytes / 1e6, ' MB');
 }
 
-/** @param {string | number} time */
+/** Uses UTC, as the messages and logs of the nodes do. @param {string | number} time */
 export function formatTime(time) {
-  return new Date(time).toLocaleString([], { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' });
+  return new Date(time).toLocaleString([], { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23', timeZone: 'UTC', timeZoneName: 'short' });
 }

@@ -35,6 +35,10 @@ public record UserInspection(
         return Ascii.truncate(text, MAX_TEXT_LENGTH, "...");
     }
 
+    public UserInspection withConnections(List<Connection> newConnections) {
+        return new UserInspection(node, newConnections, pendingRequests, closedConnections, refusals);
+    }
+
     UserInspection addConnections(UserInspection other) {
         return new UserInspection(
                 node,
@@ -66,7 +70,21 @@ public record UserInspection(
             long checkpointAgeMillis,
             long streamCheckpointId,
             List<String> buckets,
-            @Nullable Request request) {}
+            @Nullable Request request) {
+        public Connection withState(String newState) {
+            return new Connection(
+                    ruleSet,
+                    stream,
+                    clientId,
+                    transport,
+                    newState,
+                    checkpointId,
+                    checkpointAgeMillis,
+                    streamCheckpointId,
+                    buckets,
+                    request);
+        }
+    }
 
     /**
      * The inputs of a connection's bucket resolution. Each text is truncated.

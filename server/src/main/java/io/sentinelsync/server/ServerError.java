@@ -6,6 +6,7 @@ import io.sentinelsync.core.ErrorCode;
 public enum ServerError implements ErrorCode {
     INVALID_CONFIG,
     UNAUTHORIZED,
+    READ_ONLY_TOKEN,
     NOT_FOUND,
     NODE_STARTING,
     ADMIN_OVERLOADED,

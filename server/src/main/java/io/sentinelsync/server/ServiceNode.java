@@ -80,7 +80,7 @@ public final class ServiceNode implements AutoCloseable {
         addService(new ReserveFile(config.cluster().dataDirectory()));
         PrometheusMeterRegistry meters =
                 NodeMetrics.createRegistry(config.cluster().dataDirectory());
-        var router = new AdminRouter(config.admin().tokens());
+        var router = new AdminRouter(config.admin().tokens(), config.admin().readOnlyTokens());
         var routes = new AdminRoutes(router);
         routes.addProcessRoutes(meters);
         addService(new AdminServer(config.admin().listen(), config.admin().tls(), router));

@@ -21,6 +21,9 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class DashboardFixture extends FaultClusterFixture {
     static final int DASHBOARD_NODE_INDEX = 2;
 
+    /** Has the characters of Base64 that are special in a URL. */
+    static final String READ_ONLY_TOKEN = "read+only/token+of+this+test==";
+
     Path directory;
     BrowserPage page;
 
@@ -34,7 +37,7 @@ abstract class DashboardFixture extends FaultClusterFixture {
         return super.createSettings(clusterDirectory).addConfigEditor((index, config) -> {
             config.withObjectProperty("source").put("retention", "10m");
             // The health of a test cluster must not depend on the disk of the machine.
-            config.withObjectProperty("admin").put("min_free_disk_percent", 0);
+            config.withObjectProperty("admin").put("min_free_disk_percent", 0).put("read_only_token", READ_ONLY_TOKEN);
         });
     }
 

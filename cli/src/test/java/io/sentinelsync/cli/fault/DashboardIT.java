@@ -135,6 +135,8 @@ class DashboardIT extends DashboardFixture {
         cluster.getAdmin().deployRules(ruleSet, RULES.replace("notes", "drafts"));
         try {
             page.waitForText("#rejected", "<i>www", "Showing 20 of 120.");
+            checkInspection("nobody", "Check the user ID");
+            assertThat(page.readText("#user")).doesNotContain("rejects");
             checkInspection(USER_ID, "current");
             for (int width : List.of(360, 768, 1100, 1280)) {
                 page.callMethod("setViewportSize", Map.of("width", width, "height", 740));
@@ -185,6 +187,30 @@ class DashboardIT extends DashboardFixture {
 
         assertThat(checkpointId).matches("[1-9]\\d*");
         checkInspection("dana", "no connection", "closed the connection", "<b>north", "ntoes", checkpointId);
+    }
+
+    @Test
+    void showsThatConnectionWaitsForPausedStreamAndClearsResultForBlankUser() throws IOException {
+        cluster.getAdmin().sendRequest("POST", "/admin/streams/default/pause", null);
+        try {
+            checkInspection(USER_ID, "STREAM_PAUSED", "waiting_for_stream");
+            assertThat(page.readText("#user [data-label=State]")).isEqualTo("waiting_for_stream");
+        } finally {
+            cluster.getAdmin().sendRequest("POST", "/admin/streams/default/resume", null);
+        }
+
+        page.callMethod("fill", "#user-id", "  ");
+        page.callMethod("press", "#user-id", "Enter");
+        assertThat(page.readText("#user")).isEmpty();
+    }
+
+    @Test
+    void signsInByLinkWithReadOnlyTokenAndShowsTimesInUtc() {
+        page.callMethod("click", "#sign-out");
+        page.callMethod("goto", getAdminUrl(DASHBOARD_NODE_INDEX) + "/#token=" + READ_ONLY_TOKEN);
+
+        page.waitForText("#nodes", "node-1");
+        page.waitForText("#origin", "UTC");
     }
 
     private void submitToken(String token) {

@@ -47,7 +47,7 @@ class HealthIT extends DashboardFixture {
 
     @BeforeAll
     void startPrometheus() throws IOException {
-        prometheus = new PrometheusServer(directory, cluster.getDescriptor());
+        prometheus = new PrometheusServer(directory, cluster.getDescriptor(), READ_ONLY_TOKEN);
     }
 
     @BeforeEach

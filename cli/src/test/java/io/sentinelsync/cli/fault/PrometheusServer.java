@@ -10,28 +10,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A Prometheus process that scrapes a cluster every second and evaluates deploy/alerts.yaml. */
-final class PrometheusServer implements AutoCloseable {
-    private static final String CONFIG = """
-            global: {scrape_interval: 1s, evaluation_interval: 1s}
-            rule_files: [%s]
-            scrape_configs:
-            - job_name: sentinel-sync
-              authorization: {credentials: "%s"}
-              static_configs: [{targets: %s}]
-            """;
-
+/** A Prometheus process with deploy/prometheus.yaml and deploy/alerts.yaml. */
+public final class PrometheusServer implements AutoCloseable {
     private final String address = "127.0.0.1:" + FreePorts.allocatePort();
     private final Process process;
 
-    PrometheusServer(Path directory, ClusterDescriptor cluster) throws IOException {
+    /** Changes only addresses and paths if the cluster has TLS. Otherwise it also scrapes without TLS, and every second. */
+    public PrometheusServer(Path directory, ClusterDescriptor cluster, String readOnlyToken) throws IOException {
         List<String> targets = cluster.nodes().stream()
                 .map(node -> URI.create(node.adminUrl()).getAuthority())
                 .toList();
-        String config = CONFIG.formatted(
-                Path.of(System.getProperty("project.root"), "deploy/alerts.yaml"),
-                cluster.adminToken(),
-                Json.encode(targets).toUtf8());
+        Path deployDirectory = Path.of(System.getProperty("project.root"), "deploy");
+        Files.copy(deployDirectory.resolve("alerts.yaml"), directory.resolve("alerts.yaml"));
+        Files.writeString(directory.resolve("sentinel-sync-token"), readOnlyToken + "\n");
+        String config = Files.readString(deployDirectory.resolve("prometheus.yaml"))
+                .replace("/etc/prometheus", directory.toString())
+                .replaceAll("targets: .*", "targets: " + Json.encode(targets).toUtf8());
+        if (cluster.adminAuthority() == null) {
+            config = config.replaceAll("(scheme|tls_config): .*", "").replace("interval: 5s", "interval: 1s");
+        } else {
+            Files.writeString(directory.resolve("sentinel-sync-ca.crt"), cluster.adminAuthority());
+        }
         process = new ProcessBuilder(
                         "prometheus",
                         "--config.file=" + Files.writeString(directory.resolve("prometheus.yaml"), config),
@@ -43,7 +42,7 @@ final class PrometheusServer implements AutoCloseable {
     }
 
     /** Returns the labels of the alerts whose expression holds now, including those whose {@code for} has not passed. */
-    List<JsonNode> listActiveAlerts() throws IOException {
+    public List<JsonNode> listActiveAlerts() throws IOException {
         try (var input =
                 URI.create("http://%s/api/v1/alerts".formatted(address)).toURL().openStream()) {
             return Json.MAPPER.readTree(input).requiredAt("/data/alerts").findValues("labels");

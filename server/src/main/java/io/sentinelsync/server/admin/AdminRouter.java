@@ -3,6 +3,9 @@ package io.sentinelsync.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.sentinelsync.cluster.ClusterError;
 import io.sentinelsync.core.Bytes;
@@ -22,7 +25,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,7 @@ public final class AdminRouter {
                             RulesError.INVALID_RULES,
                             ClusterError.METADATA_RESTORE_REFUSED),
             401, List.of(ServerError.UNAUTHORIZED),
+            403, List.of(ServerError.READ_ONLY_TOKEN),
             404, List.of(ServerError.NOT_FOUND, ClusterError.NODE_NOT_FOUND),
             409,
                     List.of(
@@ -67,6 +70,23 @@ public final class AdminRouter {
         }
     }
 
+    /** What a request's token allows for the request's method. */
+    enum Access {
+        GRANTED,
+        NO_VALID_TOKEN,
+        READ_ONLY;
+
+        ServiceException createRefusal() {
+            return this == READ_ONLY
+                    ? new ServiceException(
+                            ServerError.READ_ONLY_TOKEN,
+                            "admin.read_only_token allows only GET requests. Remedy: use admin.token.")
+                    : new ServiceException(
+                            ServerError.UNAUTHORIZED,
+                            "The header `Authorization: Bearer <admin.token>` is missing or wrong.");
+        }
+    }
+
     private record Route(List<String> segments, boolean isPublic, Function<AdminRequest, ?> handler) {
         boolean matchesPath(List<String> path) {
             return path.size() == segments.size()
@@ -76,14 +96,14 @@ public final class AdminRouter {
         }
     }
 
-    private final List<byte[]> acceptedAuthorizations;
+    private final List<String> tokens;
+    private final List<String> readOnlyTokens;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private volatile boolean isComplete;
 
-    public AdminRouter(List<String> tokens) {
-        acceptedAuthorizations = tokens.stream()
-                .map(token -> ("Bearer " + token).getBytes(UTF_8))
-                .toList();
+    public AdminRouter(List<String> tokens, List<String> readOnlyTokens) {
+        this.tokens = tokens;
+        this.readOnlyTokens = readOnlyTokens;
     }
 
     /** Adds a route such as {@code "POST /admin/streams/:id/resnapshot"}. A result other than a {@link Response} is sent as JSON. */
@@ -109,20 +129,26 @@ public final class AdminRouter {
         isComplete = true;
     }
 
-    static ServiceException createUnauthorizedError() {
-        return new ServiceException(
-                ServerError.UNAUTHORIZED, "The header `Authorization: Bearer <admin.token>` is missing or wrong.");
+    Access checkAccess(HttpRequest request) {
+        byte[] authorization =
+                request.headers().get(HttpHeaderNames.AUTHORIZATION, "").getBytes(UTF_8);
+        if (matchesToken(authorization, tokens)) {
+            return Access.GRANTED;
+        }
+        if (!matchesToken(authorization, readOnlyTokens)) {
+            return Access.NO_VALID_TOKEN;
+        }
+        return request.method().equals(HttpMethod.GET) ? Access.GRANTED : Access.READ_ONLY;
     }
 
-    boolean isAuthorized(@Nullable String authorization) {
-        return authorization != null
-                && acceptedAuthorizations.stream()
-                        .anyMatch(accepted -> MessageDigest.isEqual(accepted, authorization.getBytes(UTF_8)));
+    private static boolean matchesToken(byte[] authorization, List<String> tokens) {
+        return tokens.stream()
+                .anyMatch(token -> MessageDigest.isEqual(("Bearer " + token).getBytes(UTF_8), authorization));
     }
 
-    Response handleRequest(String method, String uri, boolean isAuthorized, Bytes body) {
+    Response handleRequest(String method, String uri, Access access, Bytes body) {
         try {
-            Object result = invokeRoute(method, new QueryStringDecoder(uri), isAuthorized, body);
+            Object result = invokeRoute(method, new QueryStringDecoder(uri), access, body);
             return result instanceof Response response ? response : Response.fromJson(200, result);
         } catch (RuntimeException e) {
             Throwable cause = ServiceException.unwrapFailure(e);
@@ -137,15 +163,15 @@ public final class AdminRouter {
         }
     }
 
-    private Object invokeRoute(String method, QueryStringDecoder uri, boolean isAuthorized, Bytes body) {
+    private Object invokeRoute(String method, QueryStringDecoder uri, Access access, Bytes body) {
         List<String> path = SEGMENTS.splitToList(method + " " + uri.path());
         Optional<Route> match =
                 routes.stream().filter(route -> route.matchesPath(path)).findFirst();
         if (match.isEmpty() && !isComplete) {
             throw new ServiceException(ServerError.NODE_STARTING, "This node has not joined its cluster yet.");
         }
-        if (!isAuthorized && !match.map(Route::isPublic).orElse(false)) {
-            throw createUnauthorizedError();
+        if (access != Access.GRANTED && !match.map(Route::isPublic).orElse(false)) {
+            throw access.createRefusal();
         }
         Route route = match.orElseThrow(
                 () -> new ServiceException(ServerError.NOT_FOUND, "No route for %s %s.".formatted(method, uri.path())));

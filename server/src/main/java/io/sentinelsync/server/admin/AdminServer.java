@@ -29,6 +29,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.server.ServerError;
+import io.sentinelsync.server.admin.AdminRouter.Access;
 import io.sentinelsync.server.admin.AdminRouter.Response;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -123,7 +124,8 @@ public final class AdminServer implements AutoCloseable {
                         || !request.headers()
                                 .get(HttpHeaderNames.CONTENT_LENGTH, "0")
                                 .equals("0");
-                boolean isAuthorized = router.isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+                Access access = router.checkAccess(request);
+                boolean isAuthorized = access == Access.GRANTED;
                 isRefused = hasBody && !isAuthorized;
                 if (isAuthorized) {
                     idleSockets.removeSocket(context.channel());
@@ -133,7 +135,7 @@ public final class AdminServer implements AutoCloseable {
                     isRefused = true;
                     context.close();
                 } else if (isRefused) {
-                    writeResponse(context, Response.fromFailure(AdminRouter.createUnauthorizedError()));
+                    writeResponse(context, Response.fromFailure(access.createRefusal()));
                 }
             }
             if (isRefused) {
@@ -157,15 +159,16 @@ public final class AdminServer implements AutoCloseable {
             }
             String method = request.method().name();
             String uri = request.uri();
-            if (!router.isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+            Access access = router.checkAccess(request);
+            if (access != Access.GRANTED) {
                 // Public routes do not block, so probes are answered even when all workers are busy.
-                sendResponse(context, router.handleRequest(method, uri, false, Bytes.EMPTY));
+                sendResponse(context, router.handleRequest(method, uri, access, Bytes.EMPTY));
                 return;
             }
             Bytes body = Bytes.wrap(ByteBufUtil.getBytes(request.content()));
             try {
                 isHandling = true;
-                workers.execute(() -> sendResponse(context, router.handleRequest(method, uri, true, body)));
+                workers.execute(() -> sendResponse(context, router.handleRequest(method, uri, access, body)));
             } catch (RejectedExecutionException e) {
                 sendResponse(
                         context,

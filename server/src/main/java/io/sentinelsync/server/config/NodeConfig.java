@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 import org.snakeyaml.engine.v2.api.Load;
@@ -69,7 +70,12 @@ public record NodeConfig(
     private static final int DEFAULT_MIN_FREE_DISK_PERCENT = 15;
 
     /** {@code tokens} has {@code admin.token} and, during a rotation, {@code admin.previous_token}. */
-    public record AdminSettings(Address listen, @Nullable TlsFiles tls, List<String> tokens, int minFreeDiskPercent) {
+    public record AdminSettings(
+            Address listen,
+            @Nullable TlsFiles tls,
+            List<String> tokens,
+            List<String> readOnlyTokens,
+            int minFreeDiskPercent) {
         @Override
         public String toString() {
             return "AdminSettings[listen=%s]".formatted(listen);
@@ -231,10 +237,15 @@ public record NodeConfig(
     }
 
     private static AdminSettings readAdmin(ConfigSection admin) {
-        List<String> tokens =
-                admin.findValue("previous_token", String.class).orElse("").isEmpty()
-                        ? List.of(readToken(admin, "token"))
-                        : List.of(readToken(admin, "token"), readToken(admin, "previous_token"));
+        List<String> tokens = Stream.concat(
+                        Stream.of(readToken(admin, "token")), findToken(admin, "previous_token").stream())
+                .toList();
+        List<String> readOnlyTokens =
+                findToken(admin, "read_only_token").stream().toList();
+        if (readOnlyTokens.stream().anyMatch(tokens::contains)) {
+            throw admin.createError(
+                    "read_only_token", "Expected a value that differs from the tokens with full access.");
+        }
         Address listen = admin.getValue("listen", Address.class);
         TlsFiles tls = readTls(admin, false);
         boolean allowsPlainText =
@@ -250,7 +261,14 @@ public record NodeConfig(
         if (minFreeDiskPercent < 0 || minFreeDiskPercent > 100) {
             throw admin.createError("min_free_disk_percent", "Expected a value from 0 to 100.");
         }
-        return new AdminSettings(listen, tls, tokens, minFreeDiskPercent);
+        return new AdminSettings(listen, tls, tokens, readOnlyTokens, minFreeDiskPercent);
+    }
+
+    /** An empty value counts as absent, so that a file can name an environment variable that is not set. */
+    private static Optional<String> findToken(ConfigSection admin, String key) {
+        return admin.findValue(key, String.class)
+                .filter(token -> !token.isEmpty())
+                .map(unused -> readToken(admin, key));
     }
 
     private static String readToken(ConfigSection admin, String key) {

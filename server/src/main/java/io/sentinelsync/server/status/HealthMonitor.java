@@ -16,9 +16,12 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Evaluates the status periodically, and publishes its conditions as events and as a metric. The live node with the
- * lowest ID does this and not the coordinator, so that the loss of the quorum is reported too.
+ * lowest ID does this and not the coordinator, so that the loss of the quorum is reported too. The next two live
+ * nodes also publish the metric, so that it survives a failed scrape.
  */
 public final class HealthMonitor implements AutoCloseable {
+    private static final int METRIC_PUBLISHER_COUNT = 3;
+
     private final ClusterContext context;
     private final StatusCollector collector;
     private final ConditionTracker tracker;
@@ -31,7 +34,8 @@ public final class HealthMonitor implements AutoCloseable {
         this.collector = collector;
         tracker = new ConditionTracker(context.getEventLog(), context.getLiveness());
         gauge = MultiGauge.builder("sentinelsync.server.condition")
-                .description("1 for each current condition of the status. One node reports those of the whole cluster")
+                .description(
+                        "1 for each current condition of the status. Three nodes each report those of the whole cluster")
                 .register(context.getMeterRegistry());
         for (Runnable task : List.<Runnable>of(this::evaluateConditions, collector::refreshLoadArchive)) {
             PeriodicTasks.scheduleTask(
@@ -45,13 +49,14 @@ public final class HealthMonitor implements AutoCloseable {
     }
 
     private void evaluateConditions() {
-        boolean isResponsible = isResponsible();
-        List<Condition> conditions = isResponsible || tracker.hasOpenConditions()
+        long rank = countLowerLiveNodes();
+        boolean publishesMetric = rank < METRIC_PUBLISHER_COUNT;
+        List<Condition> conditions = publishesMetric || tracker.hasOpenConditions()
                 ? collector.collectStatus(null).conditions()
                 : List.of();
-        tracker.observeConditions(conditions, isResponsible);
+        tracker.observeConditions(conditions, rank == 0);
         gauge.register(conditions.stream()
-                .filter(condition -> isResponsible)
+                .filter(condition -> publishesMetric)
                 .map(condition -> Tags.of(
                         "code", condition.code().name(),
                         "level", condition.severity().name().toLowerCase(Locale.ROOT),
@@ -62,11 +67,12 @@ public final class HealthMonitor implements AutoCloseable {
                 .toList());
     }
 
-    private boolean isResponsible() {
+    private long countLowerLiveNodes() {
         return context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
                 .filter(node -> !node.supportedFeatureLevel().equals(FeatureLevel.LEVEL_1))
                 .map(NodeRecord::id)
-                .noneMatch(nodeId -> nodeId.compareTo(context.getNodeId()) < 0
-                        && context.getLiveness().isAlive(nodeId));
+                .filter(nodeId -> nodeId.compareTo(context.getNodeId()) < 0
+                        && context.getLiveness().isAlive(nodeId))
+                .count();
     }
 }

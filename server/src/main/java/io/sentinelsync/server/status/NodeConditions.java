@@ -20,6 +20,9 @@ import java.util.Set;
 final class NodeConditions {
     private static final Duration CERTIFICATE_NOTICE_PERIOD = Duration.ofDays(14);
 
+    /** Single users exceed a limit through their own data. This many on one node point to the rules or the node. */
+    private static final int MIN_CRITICAL_USER_COUNT = 10;
+
     private final NodeView node;
     private final List<Condition> conditions = new ArrayList<>();
 
@@ -95,7 +98,7 @@ final class NodeConditions {
             addCondition(
                     WARNING,
                     Code.GATEWAY_NOT_READY,
-                    "accepts no clients, because it is stopping or cannot reach its cluster.");
+                    "accepts no clients, because it is stopping, cannot reach its cluster or lacks the keys of a JWKS URL.");
         }
         for (GatewayStatistics.JwksFailure failure : gateway.jwksFailures()) {
             addCondition(
@@ -112,7 +115,7 @@ final class NodeConditions {
         GatewayStatistics.Refusals refusals = gateway.refusals();
         if (refusals != null) {
             addCondition(
-                    CRITICAL,
+                    refusals.userCount() >= MIN_CRITICAL_USER_COUNT ? CRITICAL : WARNING,
                     Code.USERS_CANNOT_SYNC,
                     "could not resolve the buckets of %d users in the last minute, such as %s: %s"
                             .formatted(

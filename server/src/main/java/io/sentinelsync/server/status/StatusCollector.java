@@ -110,9 +110,12 @@ public final class StatusCollector {
     }
 
     public UserStatus inspectUser(String userId) {
-        List<UserInspection> inspections =
-                List.copyOf(callNodes(NodeReporter.INSPECT_USER, userId).join().values());
-        return new UserStatus(inspections, UserDiagnosis.explainUser(inspections, collectStatus(null)));
+        var reports = callNodes(NodeReporter.INSPECT_USER, userId);
+        ClusterStatus status = collectStatus(null);
+        List<UserInspection> inspections = reports.join().values().stream()
+                .map(inspection -> UserDiagnosis.markStaleConnections(inspection, status))
+                .toList();
+        return new UserStatus(inspections, UserDiagnosis.explainUser(inspections, status));
     }
 
     void refreshLoadArchive() {

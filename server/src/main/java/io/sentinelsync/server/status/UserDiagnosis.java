@@ -24,7 +24,30 @@ final class UserDiagnosis {
     /** While the user has a connection, an older refusal is history and not a cause. */
     private static final Duration RECENT_REFUSAL_AGE = Duration.ofMinutes(1);
 
+    private static final String CURRENT = "current";
+
+    /** The conditions of a stream that keep its clients from receiving the source's changes. */
+    private static final Set<Code> BLOCKING_CODES = Set.of(
+            Code.STREAM_WITHOUT_LEADER,
+            Code.STREAM_STALLED,
+            Code.STREAM_SNAPSHOTTING,
+            Code.STREAM_RESNAPSHOTTING,
+            Code.STREAM_LAGGING);
+
     private UserDiagnosis() {}
+
+    /** A gateway calls a connection current once it has its stream's last checkpoint, however old that checkpoint is. */
+    static UserInspection markStaleConnections(UserInspection node, ClusterStatus status) {
+        Set<StreamId> blockedStreams = status.conditions().stream()
+                .filter(condition -> BLOCKING_CODES.contains(condition.code()))
+                .flatMap(condition -> Stream.ofNullable(condition.stream()))
+                .collect(Collectors.toSet());
+        return node.withConnections(node.connections().stream()
+                .map(connection -> connection.state().equals(CURRENT) && blockedStreams.contains(connection.stream())
+                        ? connection.withState("waiting_for_stream")
+                        : connection)
+                .toList());
+    }
 
     static List<String> explainUser(List<UserInspection> nodes, ClusterStatus status) {
         List<Connection> connections =
@@ -43,8 +66,14 @@ final class UserDiagnosis {
                                                 && closed.time().isAfter(refusal.time()))
                                         .isEmpty()))
                 .ifPresent(refusal -> findings.add(describeRefusal(refusal)));
-        List<String> causes = listClusterCauses(status, connections);
-        findings.addAll(causes);
+        List<Condition> conditions = selectConditions(
+                status,
+                connections.isEmpty()
+                        ? lastClosed.map(ClosedConnection::connection).stream().toList()
+                        : connections);
+        conditions.stream()
+                .filter(condition -> isCause(condition, !connections.isEmpty()))
+                .forEach(condition -> findings.add(condition.message()));
         if (connections.isEmpty()) {
             findings.add("The user has no connection to a reachable node."
                     + lastClosed
@@ -56,9 +85,14 @@ final class UserDiagnosis {
                                             : ""));
         }
         connections.forEach(connection -> findings.addAll(explainConnection(connection)));
-        return findings.isEmpty()
-                ? List.of("Every connection is current. If a document is missing, `rules explain` shows why.")
-                : findings;
+        if (findings.isEmpty()) {
+            findings.add("Every connection is current. If a document is missing, `rules explain` shows why.");
+        }
+        // A rejected document explains a missing row, but never a missing or refused connection.
+        conditions.stream()
+                .filter(condition -> condition.code() == Code.DOCUMENTS_REJECTED && !connections.isEmpty())
+                .forEach(condition -> findings.add(condition.message()));
+        return findings;
     }
 
     private static String describeRefusal(Refusal refusal) {
@@ -70,28 +104,31 @@ final class UserDiagnosis {
                         refusal.message());
     }
 
-    /** Returns the conditions that can affect {@code connections} or, if there are none, any user. */
-    private static List<String> listClusterCauses(ClusterStatus status, List<Connection> connections) {
+    /** Returns the conditions except those of streams that serve none of the rule sets of {@code connections}, if any. */
+    private static List<Condition> selectConditions(ClusterStatus status, List<Connection> connections) {
         Set<String> ruleSets = connections.stream().map(Connection::ruleSet).collect(Collectors.toSet());
         Set<StreamId> streams = status.streams().stream()
                 .filter(stream -> stream.percent() > 0 && (ruleSets.isEmpty() || ruleSets.contains(stream.ruleSet())))
                 .map(stream -> stream.status().id())
                 .collect(Collectors.toSet());
         return status.conditions().stream()
-                // These conditions describe other users; this user's own failures are in the history.
-                .filter(condition ->
-                        condition.code() != Code.USERS_CANNOT_SYNC && condition.code() != Code.REQUESTS_FAILING)
-                .filter(condition -> condition.stream() != null
-                        ? streams.contains(condition.stream())
-                        : condition.severity() == Severity.CRITICAL
-                                || (connections.isEmpty() && condition.code() == Code.NODE_UNREACHABLE))
-                .map(Condition::message)
+                .filter(condition -> condition.stream() == null || streams.contains(condition.stream()))
                 .toList();
+    }
+
+    private static boolean isCause(Condition condition, boolean isConnected) {
+        // These conditions describe other users; this user's own failures are in the history.
+        if (condition.code() == Code.USERS_CANNOT_SYNC || condition.code() == Code.REQUESTS_FAILING) {
+            return false;
+        }
+        return condition.severity() == Severity.CRITICAL
+                || BLOCKING_CODES.contains(condition.code())
+                || (!isConnected && condition.code() == Code.NODE_UNREACHABLE);
     }
 
     private static List<String> explainConnection(Connection connection) {
         List<String> findings = new ArrayList<>();
-        if (!connection.state().equals("current")) {
+        if (!connection.state().equals(CURRENT)) {
             findings.add("A connection is behind: %s.".formatted(connection.state()));
         }
         Stream.ofNullable(connection.request())

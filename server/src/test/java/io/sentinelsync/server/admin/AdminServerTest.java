@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminServerTest {
     private final int port = FreePorts.allocatePort();
-    private final AdminRouter router = new AdminRouter(List.of("secret"));
+    private final AdminRouter router = new AdminRouter(List.of("secret"), List.of("viewer"));
     private final List<String> receivedBodies = new CopyOnWriteArrayList<>();
 
     @AutoClose
@@ -47,6 +47,18 @@ class AdminServerTest {
         sendText("PUT /value HTTP/1.1\n" + framingHeader + "\n\n");
 
         assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 401");
+    }
+
+    @Test
+    void allowsOnlyGetRequestsWithReadOnlyToken() throws IOException {
+        router.addRoute("GET /value", request -> receivedBodies);
+        sendText("PUT /value HTTP/1.1\nAuthorization: Bearer viewer\nContent-Length: 1\n\na");
+        sendText("PUT /value HTTP/1.1\nAuthorization: Bearer viewer\n\n");
+        sendText("GET /value HTTP/1.1\nAuthorization: Bearer viewer\nConnection: close\n\n");
+
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                .containsSubsequence(" 403 ", "READ_ONLY_TOKEN", " 403 ", "READ_ONLY_TOKEN", " 200 ");
+        assertThat(receivedBodies).isEmpty();
     }
 
     @Test

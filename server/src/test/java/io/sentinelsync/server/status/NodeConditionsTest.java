@@ -44,6 +44,17 @@ class NodeConditionsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1,WARNING", "9,WARNING", "10,CRITICAL"})
+    void reportsRefusedUsersAsCriticalOnlyIfThereAreMany(int userCount, String expectedSeverity) {
+        var refusals = Map.of("userCount", userCount, "exampleUserId", "ana", "exampleCause", "Too many buckets.");
+
+        assertThat(listConditions("ready", Map.of("gateway", Map.of("ready", true, "refusals", refusals))))
+                .singleElement()
+                .asString()
+                .startsWith(expectedSeverity + " USERS_CANNOT_SYNC");
+    }
+
+    @ParameterizedTest
     @CsvSource(useHeadersInDisplayName = true, textBlock = """
             key,                     remainingHours, expectedCondition
             gateway.tls.certificate, 335,            WARNING CERTIFICATE_EXPIRING
