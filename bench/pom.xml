@@ -61,7 +61,7 @@
       </resource>
       <resource>
         <directory>../deploy</directory>
-        <includes><include>haproxy.cfg</include></includes>
+        <includes><include>haproxy*</include></includes>
         <targetPath>io/sentinelsync/bench/cluster</targetPath>
       </resource>
     </resources>

@@ -97,4 +97,4 @@ Those runs were meant to separate the three changes, and could not.
 ## A first connection during a crash
 
 `movesClientsToNodeThatReturns` once timed out before it restarted the node: at least one of its 240 clients never got a response from a node. They had connected in the 0.3 s between the kill and
-HAProxy's `DOWN`, and never retried. The cause is inferred from that timing: `shutdown-sessions` also closes a request that is still being repeated. The clients now retry their first connection, as an SDK does.
+HAProxy's `DOWN`, and never retried. [load-balancer.md](load-balancer.md#a-first-connection-during-a-crash) has the cause and the fix.

@@ -65,13 +65,14 @@ public final class GatewayService implements AutoCloseable {
     private final SyncEnvironment environment;
     private final TransportContext transport;
     private final IsolationDetector isolationDetector;
+    private final EvictionPolicy evictionPolicy = new EvictionPolicy();
     private final Map<String, RuleSetHub> hubs = new ConcurrentHashMap<>();
     private final Channel serverChannel;
     private final Address address;
     private final Metadata.Subscription subscription;
     private final Future<?> ticker;
     private long metadataVersion = -1;
-    private boolean isIsolated;
+    private boolean isEvicting;
     private boolean isStopping;
     private boolean isActive = true;
 
@@ -139,6 +140,7 @@ public final class GatewayService implements AutoCloseable {
                 threads.encodingExecutor,
                 settings.limits());
         isolationDetector = new IsolationDetector(cluster.getMetadata()::readLatest);
+        transport.connections().setReady(!transport.tokenVerifier().awaitsKeys());
         var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
         // A tablet that connected before this would receive RULE_SET_NOT_FOUND.
         applyMetadata(cluster.getMetadata().getSnapshot());
@@ -163,9 +165,14 @@ public final class GatewayService implements AutoCloseable {
         return address;
     }
 
-    /** Returns false if the node is draining or has lost its cluster. */
+    /** Returns false if the node is draining, has lost its cluster, or lacks keys that other nodes may have. */
     public boolean isReady() {
         return transport.connections().isAvailable();
+    }
+
+    /** Records how many nodes a load balancer considers ready, which tells whether they could take this node's clients. */
+    public void recordReadyNodeCount(int count) {
+        evictionPolicy.recordReadyNodeCount(count);
     }
 
     /**
@@ -307,14 +314,18 @@ public final class GatewayService implements AutoCloseable {
         if (environment.sendBudget().isExhausted()) {
             transport.connections().closeStalledStreams();
         }
-        boolean lacksCluster = isolationDetector.detectIsolation(assessIsolation())
+        boolean isIsolated = isolationDetector.detectIsolation(assessIsolation());
+        transport
+                .connections()
+                .setReady(!isIsolated && !transport.tokenVerifier().awaitsKeys());
+        boolean shouldEvict = evictionPolicy.shouldEvictClients(isIsolated, System.nanoTime())
                 || cluster.getLiveness().awaitsInboundTraffic();
-        if (lacksCluster == isIsolated) {
+        if (shouldEvict == isEvicting) {
             return;
         }
-        isIsolated = !isIsolated;
-        transport.connections().setClusterReachable(!isIsolated);
-        if (isIsolated) {
+        isEvicting = shouldEvict;
+        transport.connections().setClusterReachable(!isEvicting);
+        if (isEvicting) {
             ServiceException failure = GatewayError.GATEWAY_UNAVAILABLE.createException(
                     "This node cannot reach its cluster. Retry at another node.");
             LOG.warn("{}: This node cannot reach its cluster and sends its tablets to other nodes.", failure.getCode());

@@ -166,17 +166,7 @@ class LoadBalancerIT {
             Map<Integer, String> nodesByClient = new ConcurrentHashMap<>();
             for (int index = 0; index < REBALANCED_CLIENT_COUNT; index++) {
                 int clientIndex = index;
-                threads.submit(() -> {
-                    // The load balancer can close a first connection that it sent to the killed node. An SDK retries.
-                    while (!nodesByClient.containsKey(clientIndex)) {
-                        try {
-                            followNotices(client, nodeId -> nodesByClient.put(clientIndex, nodeId));
-                        } catch (IOException e) {
-                            Thread.sleep(200);
-                        }
-                    }
-                    return true;
-                });
+                threads.submit(() -> followNotices(client, nodeId -> nodesByClient.put(clientIndex, nodeId)));
             }
             await().atMost(NodeScript.TIMEOUT).until(() -> nodesByClient.size() == REBALANCED_CLIENT_COUNT);
 

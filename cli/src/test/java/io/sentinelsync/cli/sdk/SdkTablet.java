@@ -40,9 +40,10 @@ public final class SdkTablet implements AutoCloseable {
     private final Options options;
     private boolean isChecksumMismatchExpected;
 
-    private SdkTablet(Path directory, String token, String backendUrl, Options options) throws IOException {
+    private SdkTablet(Path directory, String token, String backendUrl, Options options, Map<String, String> environment)
+            throws IOException {
         String databaseFile = directory.resolve("tablet.db").toAbsolutePath().toString();
-        this.driver = new NodeScript(directory.resolve("tablet.log"), Map.of(), "test/driver.ts", databaseFile);
+        this.driver = new NodeScript(directory.resolve("tablet.log"), environment, "test/driver.ts", databaseFile);
         this.token = token;
         this.backendUrl = backendUrl;
         this.options = options;
@@ -55,7 +56,19 @@ public final class SdkTablet implements AutoCloseable {
      */
     public static SdkTablet start(Path directory, String syncUrl, String token, String backendUrl, Options options)
             throws IOException {
-        var tablet = new SdkTablet(directory, token, backendUrl, options);
+        return start(directory, syncUrl, token, backendUrl, options, Map.of());
+    }
+
+    /** Starts a tablet whose process has the additional variables of {@code environment}. */
+    public static SdkTablet start(
+            Path directory,
+            String syncUrl,
+            String token,
+            String backendUrl,
+            Options options,
+            Map<String, String> environment)
+            throws IOException {
+        var tablet = new SdkTablet(directory, token, backendUrl, options, environment);
         try {
             tablet.connect(syncUrl);
             tablet.waitForCheckpoint();

@@ -38,6 +38,7 @@ final class JwksCache {
     private final ResourceRetriever retriever;
     private final InstantSource clock;
     private final Executor fetchExecutor;
+    private final long createdAtMillis;
     private List<VerificationKey> keys = List.of();
     private long fetchedAtMillis;
     private long attemptedAtMillis;
@@ -58,6 +59,7 @@ final class JwksCache {
             }
         };
         this.clock = clock;
+        this.createdAtMillis = clock.millis();
         this.fetchExecutor = fetchExecutor;
     }
 
@@ -76,6 +78,11 @@ final class JwksCache {
     /** Returns true before the first successful fetch too. */
     synchronized boolean isExpired() {
         return clock.millis() - fetchedAtMillis > EXPIRE_AFTER_MILLIS;
+    }
+
+    /** Returns true before the first successful fetch, for as long as keys that other nodes fetched earlier can be valid. */
+    synchronized boolean awaitsFirstFetch() {
+        return fetchedAtMillis == 0 && clock.millis() - createdAtMillis <= EXPIRE_AFTER_MILLIS;
     }
 
     Optional<JwksFailure> findFailure() {

@@ -95,6 +95,15 @@ public final class TokenVerifier {
         }
     }
 
+    /**
+     * Returns true if this node has no key at all, or may refuse tokens that nodes which started earlier accept. The keys
+     * of one URL among several do not count once they have expired on every node, because no other node is better then.
+     */
+    public boolean awaitsKeys() {
+        return caches.stream().anyMatch(JwksCache::awaitsFirstFetch)
+                || (inlineKeys.isEmpty() && caches.stream().allMatch(JwksCache::isExpired));
+    }
+
     /** Returns the JWKS URLs whose last fetch failed. */
     public List<JwksFailure> listJwksFailures() {
         return caches.stream().flatMap(cache -> cache.findFailure().stream()).toList();

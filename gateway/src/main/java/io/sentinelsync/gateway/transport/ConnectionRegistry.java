@@ -38,6 +38,7 @@ public final class ConnectionRegistry {
     private volatile long maxStreamCount;
     private volatile @Nullable Drain drain;
     private volatile boolean isClusterReachable = true;
+    private volatile boolean isReady = true;
 
     public ConnectionRegistry(int maxConnections) {
         this(
@@ -67,7 +68,12 @@ public final class ConnectionRegistry {
     }
 
     public boolean isAvailable() {
-        return isClusterReachable && drain == null;
+        return isReady && isClusterReachable && drain == null;
+    }
+
+    /** While {@code isReady} is false, the probes fail but the node keeps its streams and accepts new ones. */
+    public void setReady(boolean isReady) {
+        this.isReady = isReady;
     }
 
     /** On losing the cluster, sends every tablet to another node. */
@@ -138,6 +144,10 @@ public final class ConnectionRegistry {
         checkClusterReachable();
         if (drain != null) {
             throw createDrainingError();
+        }
+        if (!isReady) {
+            throw GatewayError.GATEWAY_UNAVAILABLE.createException(
+                    "This node cannot reach its cluster, or lacks the keys of a JWKS URL.");
         }
     }
 

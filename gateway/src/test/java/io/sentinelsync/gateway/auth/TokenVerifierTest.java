@@ -203,6 +203,28 @@ class TokenVerifierTest {
     }
 
     @Test
+    void awaitsKeysWhileItHasNone() throws Exception {
+        TokenVerifier verifier = createVerifier(null);
+        assertThat(verifier.awaitsKeys()).isTrue();
+        now = now.plus(Duration.ofHours(2));
+        assertThat(verifier.awaitsKeys()).isTrue();
+
+        publishedKeys = new JWKSet(generateKey("ES256", "key-1")).toString();
+        verifier.refreshKeysIfDue();
+        assertThat(verifier.awaitsKeys()).isFalse();
+    }
+
+    @Test
+    void awaitsOneOfSeveralKeySourcesUntilItsKeysHaveExpiredOnOtherNodes() throws Exception {
+        TokenVerifier verifier = createVerifier(generateKey("ES256", "key-1"), true);
+
+        now = now.plus(Duration.ofMinutes(59));
+        assertThat(verifier.awaitsKeys()).isTrue();
+        now = now.plus(Duration.ofMinutes(2));
+        assertThat(verifier.awaitsKeys()).isFalse();
+    }
+
+    @Test
     void keepsKeysForAnHourWhileFetchesFail() throws Exception {
         JWK key = generateKey("ES256", "key-1");
         publishedKeys = new JWKSet(key).toString(false);
@@ -337,6 +359,10 @@ class TokenVerifierTest {
 
     /** Uses the JWKS server if {@code inlineKey} is null. */
     private TokenVerifier createVerifier(@Nullable JWK inlineKey) {
+        return createVerifier(inlineKey, inlineKey == null);
+    }
+
+    private TokenVerifier createVerifier(@Nullable JWK inlineKey, boolean usesJwks) {
         URI url =
                 URI.create("http://127.0.0.1:%d%s".formatted(server.getAddress().getPort(), jwksPath));
         GatewaySettings settings = GatewaySettings.createDefault(
@@ -345,7 +371,7 @@ class TokenVerifierTest {
                 "app",
                 new TokenSettings(
                         inlineKey == null ? List.of() : List.of(inlineKey.toJSONString()),
-                        inlineKey == null ? List.of(url) : List.of(),
+                        usesJwks ? List.of(url) : List.of(),
                         issuers,
                         allowsPlainText));
         return new TokenVerifier(settings, () -> now, signatureExecutor, Runnable::run, fetchExecutor);

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The routes of the admin port, which docs/admin-api.md describes. */
@@ -61,6 +62,9 @@ public final class AdminRoutes {
 
     public void addProbeRoutes(NodeReporter reporter) {
         router.addPublicRoute("GET /probes/readiness", request -> {
+            Optional.ofNullable(request.parameters().get("readyNodes"))
+                    .map(Integer::parseUnsignedInt)
+                    .ifPresent(reporter::recordReadyNodeCount);
             boolean isReady = reporter.isReady();
             return Response.fromJson(isReady ? 200 : 503, Map.of("ready", isReady));
         });

@@ -94,6 +94,13 @@ public final class NodeReporter implements AutoCloseable {
         return hasCaughtUp && sentinel.isReady() && (gateway == null || gateway.isReady());
     }
 
+    /** Passes a load balancer's number of ready nodes on to the gateway. */
+    public void recordReadyNodeCount(int count) {
+        if (gateway != null) {
+            gateway.recordReadyNodeCount(count);
+        }
+    }
+
     @Override
     public void close() {
         timer.cancel(false);
