@@ -99,10 +99,12 @@ public final class LoadBalancer implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         process.toHandle().destroy();
         process.onExit().join();
-        deleteFiles();
+        if (Files.exists(directory)) {
+            deleteFiles();
+        }
     }
 
     private void deleteFiles() {
