@@ -18,7 +18,11 @@ for every table that their bucket can contain. The error then lets a partial los
 
 Holding when most users of a table lose it misses a query that serves only supervisors. Holding when any user loses it stops every narrowed filter.
 So users are grouped by table and bucket prefix, and a majority of any group holds the deployment. The sample of 200 and the threshold of one half are
-choices, not results of tuning. The cost of the check on a large cluster was not measured.
+choices, not results of tuning.
+
+The first version read each user's buckets at the newest checkpoint. With 600 clients and about 300 writes/s on three nodes, the check of 200 users took 48 s, probably because
+every read waited for storage to apply that checkpoint. Reusing a checkpoint for 2 s reduced it to about 2 s. These are single runs on a machine that other work
+saturated. In the second run a misspelled claim was held and a correct change was not. A large cluster was not measured.
 
 `UserLosses`, `RowLosses` and `TokenPolicyChange` know nothing about streams. They take two versions of the rules or the policy, with counts or a
 `BucketContents` for each. Only `StreamComparison` and `StoredBucketContents` assume that the new version has a stream.

@@ -21,22 +21,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Reads a stream's buckets from storage, each time at its latest checkpoint. */
+/** Reads a stream's buckets from storage, at a recent checkpoint that can differ between calls. */
 final class StoredBucketContents implements BucketContents {
     private static final int MAX_READ_BUCKETS_PER_PREFIX = 8;
     private static final int MAX_READ_BYTES_PER_BUCKET = 32 * 1024;
 
     private final BucketReader storage;
-    private final Supplier<ReadPoint> latestPoint;
+    private final Supplier<ReadPoint> recentPoint;
 
-    StoredBucketContents(BucketReader storage, Supplier<ReadPoint> latestPoint) {
+    StoredBucketContents(BucketReader storage, Supplier<ReadPoint> recentPoint) {
         this.storage = storage;
-        this.latestPoint = latestPoint;
+        this.recentPoint = recentPoint;
     }
 
     @Override
     public Map<String, List<Bytes>> readLookups(List<String> lookupBuckets) {
-        return LookupRows.readBuckets(storage, latestPoint.get(), lookupBuckets).join().entrySet().stream()
+        return LookupRows.readBuckets(storage, recentPoint.get(), lookupBuckets).join().entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, lookup -> lookup.getValue().getData(lookup.getKey())));
     }
@@ -46,7 +46,7 @@ final class StoredBucketContents implements BucketContents {
         if (buckets.isEmpty()) {
             return List.of();
         }
-        ReadPoint point = latestPoint.get();
+        ReadPoint point = recentPoint.get();
         List<BucketSummary> summaries = storage.readSummaries(point, buckets).join();
         Multiset<String> readPrefixes = HashMultiset.create();
         List<CompletableFuture<RowSample>> samples = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.sentinelsync.server.migration;
 
+import com.google.common.base.Suppliers;
 import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.feed.Feeds;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
@@ -9,11 +10,15 @@ import io.sentinelsync.replicator.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.ReadPoint;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Supplies {@link RowLosses} and {@link UserLosses} with the data of two streams. Thread-safe; methods block. */
 public final class StreamComparison {
+    /** A read at the newest checkpoint waits for storage to apply it, and one at an old checkpoint fails after compaction. */
+    private static final Duration READ_POINT_LIFETIME = Duration.ofSeconds(2);
+
     private final ClusterContext context;
     private final Feeds feeds;
     private final BucketReader storage;
@@ -58,7 +63,9 @@ public final class StreamComparison {
     private BucketContents openContents(StreamRecord stream) {
         return new StoredBucketContents(
                 storage,
-                () -> ReadPoint.atCheckpoint(
-                        stream.id(), feeds.readLatestHead(stream.id()).join()));
+                Suppliers.memoizeWithExpiration(
+                        () -> ReadPoint.atCheckpoint(
+                                stream.id(), feeds.readLatestHead(stream.id()).join()),
+                        READ_POINT_LIFETIME));
     }
 }

@@ -75,6 +75,9 @@ public record MigrationView(
         if (distance > 0 && state != StreamState.STREAMING) {
             return "At %s of users; migrates to %s once the stream is streaming".formatted(share, target);
         }
+        if (distance > 0 && candidate.highestPermille() == 0 && !migration.confirmed()) {
+            return "Comparing the two versions before any user moves";
+        }
         if (distance != 0) {
             return "%s from %s of users to %s, %d s left"
                     .formatted(distance > 0 ? "Migrating" : "Rolling back", share, target, remainingSeconds);
