@@ -55,5 +55,5 @@ unverified start would cover that with one old disk. But if all disks are old, t
 ## Clients without data
 
 They used to start at an unverified head. With one member behind, one old disk and one member down, that head precedes a confirmed edit,
-and nothing reachable shows it. A client that has cleared its data looks like a new one, so both now wait. `RecoveryIT` had asserted the
+and nothing reachable shows it: in `LostSuffixIT`, checkpoint 1245184 fell to 983040. A client that has cleared its data looks like a new one, so both now wait. `RecoveryIT` had asserted the
 unsafe behavior for a stream that re-snapshots; its empty client is now served once the third member has returned.

@@ -135,6 +135,12 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         long sentinelId = pollUntil("an intact sentinel", () -> parseCheckpointId(source.readSentinel()), id -> id > 0);
         // The next bump can have been in flight before the read.
         long minCheckpointId = sentinelId + CheckpointIds.fromCounter(2);
+        long reachedId = awaitCheckpoint(minCheckpointId);
+        // A higher ID can still be that first bump, if it has passed a fence.
+        return reachedId == minCheckpointId ? reachedId : awaitCheckpoint(reachedId + 1);
+    }
+
+    private long awaitCheckpoint(long minCheckpointId) throws InterruptedException {
         return pollUntil(
                 "checkpointId=" + minCheckpointId, () -> followedHead.checkpointId(), id -> id >= minCheckpointId);
     }
