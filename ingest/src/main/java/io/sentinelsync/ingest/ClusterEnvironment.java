@@ -9,6 +9,7 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.raft.Member;
 import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -80,6 +81,11 @@ final class ClusterEnvironment implements IngestEnvironment {
                 .get(NodeRecord.TABLE.getKey(node))
                 .map(record -> cluster.getRpc().call(record.address(), method, request, timeout))
                 .orElseGet(() -> failedFuture(createNoSpoolError(node)));
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return cluster.getBackgroundBudget();
     }
 
     @Override

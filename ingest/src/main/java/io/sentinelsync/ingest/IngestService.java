@@ -57,6 +57,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -148,18 +149,18 @@ public final class IngestService implements AutoCloseable {
         return new CursorRouter(streamId, direct, environment);
     }
 
-    /** Writes the recorded events to the spool's files, so that a restart continues after them. */
-    /** Returns whether a reader on this node is falling behind the source. It does not block. */
-    public boolean isReaderBehind() {
-        RunningSpool current = running;
-        return current != null && current.node().isReaderBehind();
-    }
-
+    /** Lets the peers copy the events that only this spool holds, and writes the recorded ones to its files. */
     @Override
     public void close() {
         subscription.close();
         executor.shutdown();
         Uninterruptibles.awaitTerminationUninterruptibly(executor);
+        RunningSpool current = running;
+        BooleanSupplier isHandedOver =
+                current == null ? () -> true : current.node().startHandover();
+        while (!isHandedOver.getAsBoolean()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
         stopSpool();
         pool.shutdown();
     }
@@ -318,6 +319,11 @@ public final class IngestService implements AutoCloseable {
                     cluster.getTraceLog().recordEvent(TracePoint.BUMP_READ, bump.getCheckpointId(), 0, nowNanos);
                 }
             }
+        }
+
+        @Override
+        public CompletableFuture<ParsedSentinel> readSentinel() {
+            return CompletableFuture.supplyAsync(() -> SentinelDocument.parse(source.readSentinel()), pool);
         }
 
         @Override

@@ -16,10 +16,12 @@ import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ResumeToken;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class CursorRouter {
     /** If the stream reopens a cursor on the spools that has not advanced for this long, it asks about their readers. */
     private static final long SILENCE_NANOS = SECONDS.toNanos(1);
-
-    /** A re-snapshot can take hours, so it waits this long for a spool that is restarting and may hold the position. */
-    private static final long SPOOL_WAIT_NANOS = SECONDS.toNanos(10);
 
     private enum Route {
         SPOOLS,
@@ -66,19 +65,16 @@ public final class CursorRouter {
     @GuardedBy("this")
     private boolean foundNoReader;
 
-    /** Whether a spool might have what the last cursor, which reads the source, was opened for. */
-    @GuardedBy("this")
-    private boolean isSpoolUntried;
-
-    // The rejections since the stream was last at another sentinel event.
     @GuardedBy("this")
     private @Nullable SentinelId lastStart;
 
+    /** The spools whose events after {@link #lastStart} differ from those that the stream has applied. */
     @GuardedBy("this")
-    private int spoolRejectionCount;
+    private final Set<NodeId> rejectedSpools = new HashSet<>();
 
+    /** The spools that told the previous cursor that they hold nothing beyond {@link #lastStart}. */
     @GuardedBy("this")
-    private OptionalLong sourceRejectedAtNanos = OptionalLong.empty();
+    private List<NodeId> lackingSpools = List.of();
 
     public CursorRouter(StreamId streamId, DirectSource source, IngestEnvironment environment) {
         this.streamId = streamId;
@@ -145,17 +141,31 @@ public final class CursorRouter {
     }
 
     /**
-     * Reports that the last cursor could not continue from the stream's position. Returns true if a spool or the source
-     * remains to be tried, and false if the position is lost.
+     * Reports that the last cursor could not continue from {@code position} because of {@code cause}. Returns the failure to
+     * report while the stream tries again, or null if the source and every spool have refused the position.
      */
-    public synchronized boolean rejectCursor() {
+    public synchronized @Nullable ServiceException rejectCursor(@Nullable SentinelId position, ServiceException cause) {
         if (spoolCursor != null) {
-            spoolRejectionCount++;
-            return true;
+            rejectedSpools.add(spoolCursor.getStartSupplier());
+            return cause;
         }
-        long nowNanos = environment.getNanos();
-        sourceRejectedAtNanos = OptionalLong.of(sourceRejectedAtNanos.orElse(nowNanos));
-        return isSpoolUntried && nowNanos - sourceRejectedAtNanos.getAsLong() < SPOOL_WAIT_NANOS;
+        if (position == null || !position.equals(lastStart)) {
+            // The stream has advanced on this cursor, so no spool has been asked about its present position.
+            return cause;
+        }
+        List<NodeId> awaited = listUnrejectedSpools().stream()
+                .filter(node -> !lackingSpools.contains(node))
+                .toList();
+        return awaited.isEmpty()
+                ? null
+                : new ServiceException(
+                        SpoolError.SPOOL_AWAITED,
+                        """
+                The source cannot continue from counter=%d (%s), but the spools of nodes=%s may hold the events and do not \
+                answer. Tablets stay at the last checkpoint. Remedy: start those nodes or repair their disks. If they are \
+                lost, remove them or run `stream resnapshot` for streamId=%s.\
+                """.formatted(position.counter(), cause.getCode(), awaited, streamId),
+                        cause);
     }
 
     /** Returns whether the stream's last cursor reads the spools, not the source. */
@@ -175,37 +185,42 @@ public final class CursorRouter {
     private Route chooseRoute(@Nullable SentinelId start) {
         if (!Objects.equals(start, lastStart)) {
             lastStart = start;
-            spoolRejectionCount = 0;
-            sourceRejectedAtNanos = OptionalLong.empty();
+            rejectedSpools.clear();
         }
         SpoolCursor previous = spoolCursor;
-        boolean hasUnrejectedSpool =
-                spoolRejectionCount < environment.listSpools().size();
         Route route = Route.SPOOLS;
-        if (foundNoReader || !hasUnrejectedSpool || (previous != null && previous.isExhausted())) {
+        if (foundNoReader || listUnrejectedSpools().isEmpty() || (previous != null && previous.isExhausted())) {
             route = Route.SOURCE;
         } else if (previous != null && previous.getSilenceNanos() >= SILENCE_NANOS) {
             route = Route.SPOOLS_IF_READER_IS_LIVE;
         }
-        isSpoolUntried = hasUnrejectedSpool && previous != null && !previous.isPositionAbsent();
+        lackingSpools = previous == null ? List.of() : previous.listSpoolsLacking(start);
         spoolCursor = null;
         foundNoReader = false;
         return route;
     }
 
+    @GuardedBy("this")
+    private List<NodeId> listUnrejectedSpools() {
+        List<NodeId> spools = new ArrayList<>(environment.listSpools());
+        spools.removeAll(rejectedSpools);
+        return spools;
+    }
+
     private synchronized AsyncCursor createSpoolCursor(@Nullable SentinelId start, long openIndex, boolean isSilent) {
-        List<NodeId> spools = environment.listSpools();
+        List<NodeId> spools = listUnrejectedSpools();
         if (start == null || spools.isEmpty() || openIndex != openCount) {
             foundNoReader |= openIndex == openCount;
             throw new ServiceException(SpoolError.CURSOR_REROUTED, "No spool reads the stream's collections yet.");
         }
-        // The streams divide themselves between the readers, and a rejection moves a stream to the next spool.
-        int index = Math.floorMod(streamId.value(), SpoolNode.READER_COUNT) + spoolRejectionCount;
-        var cursor = new SpoolCursor(streamId, start, spools.get(index % spools.size()), environment);
+        // The streams divide themselves between the readers.
+        NodeId firstChoice =
+                spools.get(Math.floorMod(streamId.value(), Math.min(SpoolNode.READER_COUNT, spools.size())));
+        var cursor = new SpoolCursor(streamId, start, firstChoice, rejectedSpools, environment);
         if (isSilent) {
             // The stream's own timeout doubles, which would leave it waiting long after the last reader has become
             // stuck.
-            environment.scheduleTask(SILENCE_NANOS * 5 / 4, () -> cursor.failIfSilent(start, SILENCE_NANOS));
+            environment.scheduleTask(SILENCE_NANOS * 5 / 4, () -> cursor.failIfSilent(SILENCE_NANOS));
         }
         spoolCursor = cursor;
         return cursor;

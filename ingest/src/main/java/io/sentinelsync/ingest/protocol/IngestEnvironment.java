@@ -1,6 +1,7 @@
 package io.sentinelsync.ingest.protocol;
 
 import io.sentinelsync.cluster.rpc.RpcMethod;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,8 @@ public interface IngestEnvironment {
 
     /** The result completes on a thread that must not block. */
     <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+    BackgroundBudget getBackgroundBudget();
 
     /** Reports an unexpected failure, after which the caller tries again. */
     void reportDefect(Throwable failure);

@@ -1,12 +1,12 @@
 package io.sentinelsync.ingest.protocol;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.sentinelsync.core.BackgroundBudget.Work;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -17,7 +17,7 @@ import io.sentinelsync.ingest.protocol.SpoolMethods.OfferRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.SegmentSummary;
 import io.sentinelsync.ingest.spool.Segment;
 import io.sentinelsync.ingest.spool.Spool;
-import io.sentinelsync.ingest.spool.SpoolError;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -36,13 +36,13 @@ final class SegmentCopier {
     private static final int MAX_REPLY_BYTES = 2 << 20;
 
     private final Spool spool;
-    private final ReaderPriority priority;
+    private final SpoolPeers peers;
     private final IngestEnvironment environment;
     private volatile boolean hasCopiedAll;
 
-    SegmentCopier(Spool spool, ReaderPriority priority, IngestEnvironment environment) {
+    SegmentCopier(Spool spool, SpoolPeers peers, IngestEnvironment environment) {
         this.spool = spool;
-        this.priority = priority;
+        this.peers = peers;
         this.environment = environment;
     }
 
@@ -51,32 +51,21 @@ final class SegmentCopier {
         return hasCopiedAll;
     }
 
-    /** Runs one round, in the order of {@code peers}, and never fails. One round may be in progress at a time. */
-    CompletableFuture<?> copySegments(List<NodeId> peers, long neededCounter) {
-        if (priority.shouldHoldBacklogs(environment.getNanos())) {
-            hasCopiedAll = false;
-            return completedFuture(null);
-        }
-        var round = new Round(neededCounter);
+    /** Runs one round for the counters below {@code endCounter}, which only the local disk can fail. One may run at a time. */
+    CompletableFuture<?> copySegments(long firstCounter, long endCounter) {
+        var round = new Round(Math.max(firstCounter, spool.getEvictedCounter()), endCounter);
         CompletableFuture<?> result = completedFuture(null);
-        for (NodeId peer : peers) {
+        for (NodeId peer : peers.listPeers()) {
             result = result.thenCompose(unused -> round.copyFromPeer(peer));
         }
         return result.thenRun(() -> hasCopiedAll = !round.hasMoreToCopy);
     }
 
     CompletableFuture<Offer> offerSegments(OfferRequest request) {
-        if (priority.shouldHoldBacklogs(environment.getNanos())) {
-            return failedFuture(new ServiceException(
-                    SpoolError.SPOOL_UNAVAILABLE,
-                    "The spool offers no segments while its reader is behind the source."));
-        }
         return CompletableFuture.supplyAsync(
                 () -> {
                     RangeSet<Long> missing =
                             TreeRangeSet.create(Lists.transform(request.missingCounters(), CounterRange::toRange));
-                    Spool.Head head = spool.getHead();
-                    Segment recording = head == null ? null : head.segment();
                     List<SegmentSummary> offered =
                             spool
                                     .listSegments(segment -> missing.intersects(
@@ -88,7 +77,7 @@ final class SegmentCopier {
                                             getStoredCounters(segment),
                                             segment.getStoredBytes()))
                                     .toList();
-                    return new Offer(offered, recording == null ? Long.MAX_VALUE : recording.getFirstCounter());
+                    return new Offer(offered, spool.getRecordingCounter());
                 },
                 environment.getExecutor());
     }
@@ -109,29 +98,49 @@ final class SegmentCopier {
         private final long firstCounter;
 
         /** Later counters come from the first peer that is recording, so the other reader's are not copied as well. */
-        private long endCounter = Long.MAX_VALUE;
+        private long endCounter;
 
         private boolean hasMoreToCopy;
 
-        Round(long neededCounter) {
-            firstCounter = Math.max(neededCounter, spool.getEvictedCounter());
+        Round(long firstCounter, long endCounter) {
+            this.firstCounter = firstCounter;
+            this.endCounter = endCounter;
         }
 
+        /** The counters of which only {@code peer} has a copy come first. */
         CompletableFuture<?> copyFromPeer(NodeId peer) {
-            List<CounterRange> missing = findMissingCounters().asRanges().stream()
-                    .map(range -> new CounterRange(range.lowerEndpoint(), range.upperEndpoint()))
-                    .toList();
-            if (missing.isEmpty()) {
-                return completedFuture(null);
-            }
-            return environment
-                    .callNode(peer, SpoolMethods.OFFER_SEGMENTS, new OfferRequest(missing), SpoolMethods.TIMEOUT)
-                    .thenComposeAsync(offer -> copyOffer(peer, offer), environment.getExecutor())
-                    .exceptionally(failure -> {
-                        LOG.debug("The spool could not copy from peer={}.", peer, failure);
-                        hasMoreToCopy = true;
+            RangeSet<Long> missing = findMissingCounters();
+            RangeSet<Long> sole = peers.subtractHeldCounters(missing, peer);
+            return requestOffer(peer, sole)
+                    .thenCompose(first -> first.segments().size() == MAX_OFFERED_SEGMENTS || sole.equals(missing)
+                            ? completedFuture(first)
+                            : requestOffer(peer, findMissingCounters()))
+                    .handle((offer, failure) -> {
+                        if (failure == null) {
+                            endCounter = Math.min(endCounter, offer.recordingCounter());
+                        } else if (ServiceException.unwrapFailure(failure)
+                                instanceof UncheckedIOException diskFailure) {
+                            throw diskFailure;
+                        } else {
+                            LOG.debug("The spool could not copy from peer={}.", peer, failure);
+                            hasMoreToCopy = true;
+                        }
                         return null;
                     });
+        }
+
+        private CompletableFuture<Offer> requestOffer(NodeId peer, RangeSet<Long> counters) {
+            return counters.isEmpty()
+                    ? completedFuture(new Offer(List.of(), Long.MAX_VALUE))
+                    : environment
+                            .callNode(
+                                    peer,
+                                    SpoolMethods.OFFER_SEGMENTS,
+                                    new OfferRequest(CounterRange.listRanges(counters)),
+                                    SpoolMethods.TIMEOUT)
+                            .thenComposeAsync(
+                                    offer -> copyOffer(peer, offer).thenApply(unused -> offer),
+                                    environment.getExecutor());
         }
 
         private CompletableFuture<?> copyOffer(NodeId peer, Offer offer) {
@@ -140,31 +149,46 @@ final class SegmentCopier {
             for (SegmentSummary summary : offer.segments()) {
                 result = result.thenCompose(unused ->
                         findMissingCounters().intersects(summary.counters().toRange())
-                                ? copySegment(peer, summary)
+                                ? copySegment(peer, summary, summary.counters().first() < offer.recordingCounter())
                                 : completedFuture(null));
             }
-            return result.thenRun(() -> endCounter = Math.min(endCounter, offer.recordingCounter()));
+            return result;
         }
 
-        private CompletableFuture<?> copySegment(NodeId peer, SegmentSummary summary) {
-            Segment copy = spool.getSegment(summary.segmentId());
+        /** The segment that the peer is recording is not charged to the background budget. */
+        private CompletableFuture<?> copySegment(NodeId peer, SegmentSummary summary, boolean isCharged) {
+            long segmentId = summary.segmentId();
+            Segment copy = spool.getSegment(segmentId);
             long offset = copy == null ? 0 : copy.getStoredBytes();
             if (offset >= summary.storedBytes()) {
                 return completedFuture(null);
             }
-            return environment
-                    .callNode(
-                            peer,
-                            SpoolMethods.READ_BLOCKS,
-                            new BlockRequest(summary.segmentId(), offset),
-                            SpoolMethods.TIMEOUT)
+            var admission = new CompletableFuture<Boolean>();
+            awaitBudget(isCharged, admission);
+            return admission
+                    .thenCompose(unused -> environment.callNode(
+                            peer, SpoolMethods.READ_BLOCKS, new BlockRequest(segmentId, offset), SpoolMethods.TIMEOUT))
                     .thenComposeAsync(
-                            blocks -> blocks.length() > 0
-                                            && spool.appendCopy(
-                                                    summary.segmentId(), offset, blocks, environment.getNanos())
-                                    ? copySegment(peer, summary)
-                                    : completedFuture(null),
+                            blocks -> {
+                                long nowNanos = environment.getNanos();
+                                environment
+                                        .getBackgroundBudget()
+                                        .chargeBytes(Work.SPOOL, isCharged ? blocks.length() : 0, nowNanos);
+                                return blocks.length() > 0 && spool.appendCopy(segmentId, offset, blocks, nowNanos)
+                                        ? copySegment(peer, summary, isCharged)
+                                        : completedFuture(null);
+                            },
                             environment.getExecutor());
+        }
+
+        private void awaitBudget(boolean isCharged, CompletableFuture<Boolean> admission) {
+            long waitNanos =
+                    isCharged ? environment.getBackgroundBudget().getWaitNanos(Work.SPOOL, environment.getNanos()) : 0;
+            if (waitNanos == 0) {
+                admission.complete(true);
+            } else {
+                environment.scheduleTask(waitNanos, () -> awaitBudget(true, admission));
+            }
         }
 
         private RangeSet<Long> findMissingCounters() {

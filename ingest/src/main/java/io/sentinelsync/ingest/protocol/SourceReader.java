@@ -1,6 +1,7 @@
 package io.sentinelsync.ingest.protocol;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -10,6 +11,7 @@ import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SegmentRecorder;
 import io.sentinelsync.ingest.spool.Spool;
+import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
@@ -35,23 +37,22 @@ public final class SourceReader {
     private static final long BARRIER_RESEND_NANOS = MILLISECONDS.toNanos(250);
     private static final long UNHEALTHY_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
-    /** A reader that is this many bumps behind a peer, a few seconds under load, continues where the peer is. */
-    private static final long MAX_LAG_COUNTERS = 500;
-
     /** The source as a reader uses it. No call blocks. */
     public interface SharedSource {
         /** Opens a cursor that continues after a discontinuity, whatever the state of the collections. */
         CompletableFuture<AsyncCursor> openCursor(CollectionFilter coverage, @Nullable ResumeToken token);
 
         void requestBarrier(long nonce);
+
+        CompletableFuture<ParsedSentinel> readSentinel();
     }
 
     private final Spool spool;
-    private final ReaderPriority priority;
+
     private final SharedSource source;
     private final IngestEnvironment environment;
     private final SpoolSettings settings;
-    private final CollectionFilter coverage;
+
     private final Runnable onEvents;
 
     @GuardedBy("this")
@@ -65,6 +66,13 @@ public final class SourceReader {
 
     @GuardedBy("this")
     private @Nullable ResumePoint resumePoint;
+
+    /** While there is no resume point, the reader looks for one in the spool's events after this counter. */
+    @GuardedBy("this")
+    private long startCounter;
+
+    @GuardedBy("this")
+    private CollectionFilter coverage;
 
     @GuardedBy("this")
     private @Nullable SegmentRecorder recorder;
@@ -85,47 +93,39 @@ public final class SourceReader {
     @GuardedBy("this")
     private boolean isStopped;
 
-    /** {@code onEvents} runs after each batch has been recorded. */
+    /** The reader continues the spool's events after {@code startCounter}. {@code onEvents} runs after each batch. */
     SourceReader(
             Spool spool,
-            ReaderPriority priority,
             CollectionFilter coverage,
-            @Nullable ResumePoint start,
+            long startCounter,
             SharedSource source,
             IngestEnvironment environment,
             SpoolSettings settings,
             RandomGenerator random,
             Runnable onEvents) {
         this.spool = spool;
-        this.priority = priority;
+
         this.coverage = coverage;
         this.source = source;
         this.environment = environment;
         this.settings = settings;
         this.random = random;
         this.onEvents = onEvents;
-        resumePoint = start;
+        this.startCounter = startCounter;
         liveness = new ReaderLiveness(environment.getNanos());
         supervisor = new CursorSupervisor(
                 this::openCursor, this::closeCursor, settings.stallTimeout().toNanos(), environment.getNanos());
     }
 
-    CollectionFilter getCoverage() {
-        return coverage;
-    }
-
-    /** Must be called periodically. {@code peerPoint} is where the furthest live peer is. */
-    synchronized void superviseCursor(@Nullable ResumePoint peerPoint) {
+    /** Must be called periodically. With {@code skipsHeldEvents}, the reader reopens after the events that its spool has copied. */
+    synchronized void superviseCursor(CollectionFilter newCoverage, boolean skipsHeldEvents) {
         if (isStopped) {
             return;
         }
         long nowNanos = environment.getNanos();
-        if (peerPoint != null
-                && resumePoint != null
-                && peerPoint.sentinel().counter() - resumePoint.sentinel().counter() > MAX_LAG_COUNTERS) {
-            // The copier fills the gap from the peer, which is faster than the source.
+        if (!newCoverage.equals(coverage) || (skipsHeldEvents && supervisor.isOpen())) {
             supervisor.closeCursor(nowNanos);
-            resumePoint = peerPoint;
+            coverage = newCoverage;
         }
         if (!hasCapacity()) {
             supervisor.markActive(nowNanos);
@@ -162,6 +162,11 @@ public final class SourceReader {
         return resumePoint;
     }
 
+    /** Returns the counter of the last recorded sentinel event, or 0. */
+    synchronized long getCounter() {
+        return resumePoint == null ? 0 : resumePoint.sentinel().counter();
+    }
+
     /** Returns the last failure, unless a sentinel event has arrived since. */
     synchronized @Nullable String getProblem() {
         return problem;
@@ -174,8 +179,9 @@ public final class SourceReader {
 
     private synchronized void openCursor(long cursorId) {
         liveness.recordReopen();
-        recorder = new SegmentRecorder(spool, coverage, resumePoint, settings.segmentBytes(), random);
-        source.openCursor(coverage, resumePoint == null ? null : resumePoint.token())
+        // The lookup in the spool can fail like the call of the source.
+        completedFuture(coverage)
+                .thenCompose(selected -> source.openCursor(selected, startRecorder()))
                 .whenComplete((opened, failure) -> {
                     if (failure == null) {
                         startFetching(cursorId, opened);
@@ -185,8 +191,21 @@ public final class SourceReader {
                 });
     }
 
+    /** Returns the token from which the cursor reads the first events that the spool lacks, or null for the present. */
+    private synchronized @Nullable ResumeToken startRecorder() {
+        if (resumePoint == null || spool.getHeldCounters().contains(getCounter())) {
+            ResumePoint held = spool.findResumePoint(resumePoint == null ? startCounter : getCounter());
+            resumePoint = held == null ? resumePoint : held;
+        }
+        recorder = new SegmentRecorder(spool, coverage, resumePoint, settings.segmentBytes(), random);
+        return resumePoint == null ? null : resumePoint.token();
+    }
+
     private synchronized void closeCursor() {
-        requireNonNull(recorder).closeRecorder();
+        if (recorder != null) {
+            recorder.closeRecorder();
+            recorder = null;
+        }
         if (cursor != null) {
             cursor.close();
             cursor = null;
@@ -220,7 +239,7 @@ public final class SourceReader {
                     onEvents.run();
                     long delayNanos = startNanos + FETCH_INTERVAL_NANOS - environment.getNanos();
                     boolean isBacklog = EventCodec.estimateSize(events) >= BACKLOG_BYTES;
-                    priority.recordBatch(events, isBacklog, environment.getNanos());
+
                     environment.scheduleTask(
                             isBacklog ? 0 : Math.max(0, delayNanos), () -> fetchBatch(cursorId, opened));
                 })
@@ -265,6 +284,7 @@ public final class SourceReader {
         supervisor.recordFailure(failure, nowNanos);
         liveness.recordFailure(failure, nowNanos);
         if (isPositionLost) {
+            startCounter = Math.max(startCounter, getCounter());
             resumePoint = null;
             SegmentRecorder.clearHead(spool);
         }

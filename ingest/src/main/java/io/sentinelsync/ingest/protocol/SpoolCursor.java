@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  * further events count. When no spool can continue, the cursor fails with CURSOR_REROUTED.
  */
 final class SpoolCursor implements AsyncCursor {
-    private static final long MIN_CHANGEOVER_NANOS = MILLISECONDS.toNanos(3);
-    private static final long MAX_CHANGEOVER_NANOS = MILLISECONDS.toNanos(24);
+    private static final long CHANGEOVER_NANOS = MILLISECONDS.toNanos(10);
     private static final long BACKLOG_CHANGEOVER_NANOS = MILLISECONDS.toNanos(500);
     private static final long HEAD_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
     private static final int MAX_LIVE_REPLY_BYTES = 1 << 20;
@@ -75,6 +74,7 @@ final class SpoolCursor implements AsyncCursor {
     }
 
     private final StreamId streamId;
+    private final SentinelId start;
     private final IngestEnvironment environment;
 
     @GuardedBy("this")
@@ -117,7 +117,7 @@ final class SpoolCursor implements AsyncCursor {
     private boolean isExhausted;
 
     @GuardedBy("this")
-    private long changeoverNanos = MIN_CHANGEOVER_NANOS;
+    private NodeId startSupplier;
 
     @GuardedBy("this")
     private @Nullable CompletableFuture<List<ChangeEvent>> pendingFetch;
@@ -125,7 +125,15 @@ final class SpoolCursor implements AsyncCursor {
     @GuardedBy("this")
     private @Nullable ServiceException failure;
 
-    SpoolCursor(StreamId streamId, SentinelId start, NodeId firstChoice, IngestEnvironment environment) {
+    /** The cursor does not read the events that follow {@code start} from {@code rejected}. */
+    SpoolCursor(
+            StreamId streamId,
+            SentinelId start,
+            NodeId firstChoice,
+            Set<NodeId> rejected,
+            IngestEnvironment environment) {
+        this.start = start;
+        startSupplier = firstChoice;
         this.streamId = streamId;
         this.environment = environment;
         activeAtNanos = environment.getNanos();
@@ -133,6 +141,7 @@ final class SpoolCursor implements AsyncCursor {
         position = SpoolPosition.createAt(start);
         preferred = new Session(firstChoice, position);
         sessions.put(firstChoice, preferred);
+        rejected.forEach(node -> getSession(node).failure = Failure.MISMATCH);
     }
 
     @Override
@@ -161,8 +170,8 @@ final class SpoolCursor implements AsyncCursor {
         return (pendingFetch == null ? waitedUntilNanos : environment.getNanos()) - activeAtNanos;
     }
 
-    /** Makes the cursor fail if it is still silent at {@code start}, so that the router asks about the readers again. */
-    synchronized void failIfSilent(SentinelId start, long timeoutNanos) {
+    /** Makes the cursor fail if it is still silent at its start, so that the router asks about the readers again. */
+    synchronized void failIfSilent(long timeoutNanos) {
         if (position.sentinel().equals(start) && getSilenceNanos() >= timeoutNanos) {
             close();
         }
@@ -173,12 +182,21 @@ final class SpoolCursor implements AsyncCursor {
         return isExhausted;
     }
 
-    /** Returns whether every spool has answered that it holds nothing beyond the position. */
-    synchronized boolean isPositionAbsent() {
-        return environment.listSpools().stream()
-                .map(this::getSession)
-                .allMatch(
-                        session -> session.failure == null ? session.isBehind : session.failure != Failure.UNREACHABLE);
+    /** Returns the spools that have answered that they hold nothing beyond {@code sentinel}. */
+    synchronized List<NodeId> listSpoolsLacking(@Nullable SentinelId sentinel) {
+        return sessions.values().stream()
+                .filter(session -> position.sentinel().equals(sentinel))
+                .filter(session -> session.failure == null ? session.isBehind : session.failure != Failure.UNREACHABLE)
+                .map(session -> session.node)
+                .toList();
+    }
+
+    /**
+     * Returns the last spool that delivered an event between the start and the next sentinel event. It has repeated the events
+     * that the others delivered, so it is wrong if the stream finds a mismatch among them.
+     */
+    synchronized NodeId getStartSupplier() {
+        return startSupplier;
     }
 
     /** Completes the fetch if there is a result for it, and sends the requests that are due. */
@@ -244,7 +262,7 @@ final class SpoolCursor implements AsyncCursor {
         } else if (isCurrent) {
             session.failure = reply == null ? Failure.UNREACHABLE : Failure.ABSENT;
         }
-        if (session.failure != null || (reply != null && reply.isHeld())) {
+        if (session.failure != null) {
             changeSpool(session);
         }
         advanceState(reply == null || reply.events().isEmpty());
@@ -271,6 +289,7 @@ final class SpoolCursor implements AsyncCursor {
             boolean isNew = session.position.equals(position);
             session.position = session.position.advancePast(event);
             if (isNew) {
+                startSupplier = position.sentinel().equals(start) ? session.node : startSupplier;
                 position = session.position;
                 bufferEvent(event, reply);
             } else if (!session.position.canReach(position)) {
@@ -285,11 +304,6 @@ final class SpoolCursor implements AsyncCursor {
         }
         if (position.sentinel().counter() > initialCounter) {
             sessions.values().forEach(other -> other.failure = null);
-            // If the previous spool answered first after all, the changeover only cost a second copy of the events.
-            changeoverNanos = Longs.constrainToRange(
-                    session.equals(preferred) ? changeoverNanos - changeoverNanos / 128 : changeoverNanos * 5 / 4,
-                    MIN_CHANGEOVER_NANOS,
-                    MAX_CHANGEOVER_NANOS);
         }
     }
 
@@ -352,7 +366,7 @@ final class SpoolCursor implements AsyncCursor {
             SpoolPosition waitingAt = position;
             boolean hadBacklog = hasBacklog;
             environment.scheduleTask(
-                    hadBacklog ? BACKLOG_CHANGEOVER_NANOS : changeoverNanos,
+                    hadBacklog ? BACKLOG_CHANGEOVER_NANOS : CHANGEOVER_NANOS,
                     () -> changeOverIfAhead(session, counter, hadBacklog ? waitingAt : null));
         }
         environment.scheduleTask(
@@ -377,8 +391,8 @@ final class SpoolCursor implements AsyncCursor {
     }
 
     private synchronized Session getSession(NodeId node) {
-        SpoolPosition start = SpoolPosition.createAt(position.sentinel());
-        return sessions.computeIfAbsent(node, unused -> new Session(node, start));
+        SentinelId sentinel = position.sentinel();
+        return sessions.computeIfAbsent(node, unused -> new Session(node, SpoolPosition.createAt(sentinel)));
     }
 
     private synchronized @Nullable Void failAfterDefect(Throwable cause) {

@@ -3,6 +3,7 @@ package io.sentinelsync.ingest.protocol;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.sentinelsync.cluster.rpc.Lane;
 import io.sentinelsync.cluster.rpc.RpcMethod;
 import io.sentinelsync.core.BinaryReader;
@@ -77,27 +78,22 @@ public final class SpoolMethods {
      *
      * @param cursorId identifies the cursor of the source that delivered them
      * @param hasBacklog whether a size limit ended the reply
-     * @param isHeld whether the spool kept the reply small and late for the sake of its reader
      */
     public record ReadReply(
             ReadOutcome outcome,
             List<ChangeEvent> events,
             @Nullable SegmentOffset nextOffset,
             long cursorId,
-            boolean hasBacklog,
-            boolean isHeld) {
+            boolean hasBacklog) {
         static ReadReply createEmpty(ReadOutcome outcome) {
-            return new ReadReply(outcome, List.of(), null, 0, false, false);
-        }
-
-        ReadReply markHeld() {
-            return new ReadReply(outcome, events, nextOffset, cursorId, hasBacklog, true);
+            return new ReadReply(outcome, List.of(), null, 0, false);
         }
 
         void writeTo(BinaryWriter writer) {
             EventCodec.writeEvents(events, writer.writeString(outcome.name()));
             writeOptional(nextOffset, SegmentOffset::writeTo, writer);
-            writer.writeLong(cursorId).writeBoolean(hasBacklog).writeBoolean(isHeld);
+            // Release 0.2.0 reads one more flag.
+            writer.writeLong(cursorId).writeBoolean(hasBacklog).writeBoolean(false);
         }
 
         static ReadReply readFrom(BinaryReader reader) {
@@ -106,7 +102,6 @@ public final class SpoolMethods {
                     EventCodec.readEvents(reader),
                     readOptional(reader, SegmentOffset::readFrom),
                     reader.readLong(),
-                    reader.readBoolean(),
                     reader.readBoolean());
         }
     }
@@ -146,22 +141,40 @@ public final class SpoolMethods {
      * @param isLive whether it has a reader that gets events from the source, however slowly
      * @param resumePoint where its cursor is
      * @param hasCopiedAll whether it holds every needed event that it has been offered
+     * @param heldCounters release 0.2.0 neither writes nor reads this last field, and is assumed to hold everything
      */
-    record PeerState(boolean isLive, @Nullable ResumePoint resumePoint, boolean hasCopiedAll) {
+    record PeerState(
+            boolean isLive, @Nullable ResumePoint resumePoint, boolean hasCopiedAll, List<CounterRange> heldCounters) {
+        long getCounter() {
+            return resumePoint == null ? 0 : resumePoint.sentinel().counter();
+        }
+
         void writeTo(BinaryWriter writer) {
             writeOptional(resumePoint, ResumePoint::writeTo, writer.writeBoolean(isLive));
-            writer.writeBoolean(hasCopiedAll);
+            writer.writeBoolean(hasCopiedAll).writeVarLong(heldCounters.size());
+            heldCounters.forEach(range -> writer.writeVarLong(range.first()).writeVarLong(range.end()));
         }
 
         static PeerState readFrom(BinaryReader reader) {
             return new PeerState(
-                    reader.readBoolean(), readOptional(reader, ResumePoint::readFrom), reader.readBoolean());
+                    reader.readBoolean(),
+                    readOptional(reader, ResumePoint::readFrom),
+                    reader.readBoolean(),
+                    reader.hasRemaining()
+                            ? reader.readList(unused -> new CounterRange(reader.readVarLong(), reader.readVarLong()))
+                            : List.of(new CounterRange(0, Long.MAX_VALUE)));
         }
     }
 
     /** The counters from {@code first} up to but excluding {@code end}. */
     public record CounterRange(long first, long end) {
-        Range<Long> toRange() {
+        static List<CounterRange> listRanges(RangeSet<Long> counters) {
+            return counters.asRanges().stream()
+                    .map(range -> new CounterRange(range.lowerEndpoint(), range.upperEndpoint()))
+                    .toList();
+        }
+
+        public Range<Long> toRange() {
             return Range.closedOpen(first, end);
         }
     }

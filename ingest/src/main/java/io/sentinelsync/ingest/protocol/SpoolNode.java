@@ -1,37 +1,39 @@
 package io.sentinelsync.ingest.protocol;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.SpoolMethods.CounterRange;
 import io.sentinelsync.ingest.protocol.SpoolMethods.PeerState;
 import io.sentinelsync.ingest.protocol.SpoolMethods.SilenceReport;
 import io.sentinelsync.ingest.protocol.SpoolMethods.StreamPosition;
-import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SegmentRecorder;
 import io.sentinelsync.ingest.spool.Spool;
 import io.sentinelsync.ingest.spool.SpoolError;
+import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.CollectionFilter;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,15 +53,18 @@ public final class SpoolNode implements AutoCloseable {
     private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(100);
     private static final long COPY_NANOS = MILLISECONDS.toNanos(200);
     private static final long PURGE_NANOS = SECONDS.toNanos(1);
-    private static final long PEER_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+    /** The events of the last seconds are still being copied, so a single copy of them is normal. */
+    private static final int SETTLING_PURGE_COUNT = 5;
+
+    /** A node that is stopping waits no longer for peers that have stopped copying. */
+    private static final long HANDOVER_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     /** A spool that has stood in for a reader closes its cursor only when both have been live for this long. */
     private static final long STAND_IN_NANOS = SECONDS.toNanos(3);
 
     /** The weight of the latest second in the write rate. */
     private static final double RATE_WEIGHT = 0.1;
-
-    private record Heartbeat(PeerState state, long receivedAtNanos) {}
 
     private final NodeId nodeId;
     private final Spool spool;
@@ -68,23 +73,24 @@ public final class SpoolNode implements AutoCloseable {
     private final SpoolSettings settings;
     private final LongSupplier maxBytes;
     private final SplittableRandom random;
-    private final ReaderPriority priority;
+    private final SpoolPeers peers;
     private final SpoolServer server;
     private final SegmentCopier copier;
     private final long startedAtNanos;
     private final Map<StreamId, Long> streamCounters = new ConcurrentHashMap<>();
-    private final Map<NodeId, Heartbeat> heartbeats = new ConcurrentHashMap<>();
-    private final Set<NodeId> pendingHeartbeats = ConcurrentHashMap.newKeySet();
     private volatile Map<StreamId, StreamFilter> streamFilters;
     private volatile @Nullable SourceReader reader;
     private volatile @Nullable String diskProblem;
     private volatile SpoolStatus status;
+    private volatile List<CounterRange> heldCounters;
+    private volatile long sourceCounter;
     private volatile boolean isClosed;
 
     @GuardedBy("this")
     private long readerNeededAtNanos;
 
     // Confined to the purge task.
+    private final Queue<Long> recentCounters = EvictingQueue.create(SETTLING_PURGE_COUNT);
     private long lastWrittenBytes;
     private long lastPurgeNanos;
     private double bytesPerSecond;
@@ -107,20 +113,27 @@ public final class SpoolNode implements AutoCloseable {
         this.settings = settings;
         this.maxBytes = maxBytes;
         this.random = random;
-        priority = new ReaderPriority(source, random.split(), environment.getNanos());
+        peers = new SpoolPeers(nodeId, environment);
         server = new SpoolServer(
-                spool, priority, environment, streamId -> this.streamFilters.get(streamId), settings.fetchInterval());
-        copier = new SegmentCopier(spool, priority, environment);
+                spool, environment, streamId -> this.streamFilters.get(streamId), settings.fetchInterval());
+        copier = new SegmentCopier(spool, peers, environment);
+        heldCounters = CounterRange.listRanges(spool.getHeldCounters());
+        recentCounters.add(0L);
         startedAtNanos = environment.getNanos();
         lastPurgeNanos = startedAtNanos;
-        status = new SpoolStatus(false, false, null, 0, 0, 0, 0, 0, List.of());
+        status = new SpoolStatus(false, false, null, 0, 0, 0, 0, 0, 0, 0, heldCounters, List.of());
         superviseReader();
         repeatTask(REPLY_TIMER_NANOS, server::answerRequests);
         repeatTask(HEARTBEAT_NANOS, this::superviseReader);
         repeatTask(FLUSH_NANOS, () -> spool.flushSegments(environment.getNanos()));
         repeatTask(PURGE_NANOS, spool::syncSegments);
         repeatTask(PURGE_NANOS, this::purgeSegments);
-        repeatAsyncTask(COPY_NANOS, () -> copier.copySegments(listHeardPeers(), getNeededCounter()));
+        repeatTask(COPY_NANOS, () -> heldCounters = CounterRange.listRanges(spool.getHeldCounters()));
+        repeatAsyncTask(PURGE_NANOS, this::readSourceCounter);
+        repeatAsyncTask(
+                COPY_NANOS,
+                () -> copier.copySegments(
+                        getNeededCounter(), isOvertaken() ? Long.MAX_VALUE : spool.getRecordingCounter()));
     }
 
     /** Sets the streams for which the spool reads and keeps events. */
@@ -138,15 +151,30 @@ public final class SpoolNode implements AutoCloseable {
     /** Returns whether every one of {@code successors} has been heard to hold what the streams need. */
     public boolean isReplacedBy(List<NodeId> successors) {
         return successors.stream()
-                .allMatch(peer -> findPeer(peer).filter(PeerState::hasCopiedAll).isPresent());
+                .allMatch(peer ->
+                        peers.findPeer(peer).filter(PeerState::hasCopiedAll).isPresent());
+    }
+
+    /**
+     * Returns a condition for a node that is stopping to poll. It is true once another spool holds each event that a stream
+     * needs and that this spool holds now, or if no peer answers or copies them.
+     */
+    public BooleanSupplier startHandover() {
+        long endCounter = spool.getLastCounter();
+        var remainingCount = new AtomicLong(Long.MAX_VALUE);
+        var progressAtNanos = new AtomicLong();
+        return () -> {
+            long count = countSoleCounters(endCounter);
+            if (count < remainingCount.getAndSet(count)) {
+                progressAtNanos.set(environment.getNanos());
+            }
+            return count == 0
+                    || peers.listPeers().isEmpty()
+                    || environment.getNanos() - progressAtNanos.get() >= HANDOVER_TIMEOUT_NANOS;
+        };
     }
 
     /** Keeps the files. Events of the last moments may not have reached them. */
-    /** Returns whether this spool's reader is falling behind the source. It does not block. */
-    public boolean isReaderBehind() {
-        return priority.shouldHoldBacklogs(environment.getNanos());
-    }
-
     @Override
     public synchronized void close() {
         isClosed = true;
@@ -169,7 +197,8 @@ public final class SpoolNode implements AutoCloseable {
         return new PeerState(
                 current != null && current.isLive() && diskProblem == null,
                 current == null ? null : current.getResumePoint(),
-                copier.hasCopiedAll() && environment.getNanos() - startedAtNanos > 2 * PEER_TIMEOUT_NANOS);
+                copier.hasCopiedAll() && environment.getNanos() - startedAtNanos > 2 * SpoolPeers.TIMEOUT_NANOS,
+                heldCounters);
     }
 
     /** Returns whether this node has a live reader that will deliver the events after the stream's position. */
@@ -192,7 +221,8 @@ public final class SpoolNode implements AutoCloseable {
             return;
         }
         List<NodeId> spools = environment.listSpools();
-        spools.forEach(this::sendHeartbeat);
+        spools.forEach(peers::sendHeartbeat);
+        peers.recordHead(Math.max(sourceCounter, getReaderCounter()));
         long nowNanos = environment.getNanos();
         boolean isNeeded = isReaderNeeded(spools, nowNanos);
         if (isNeeded) {
@@ -207,14 +237,12 @@ public final class SpoolNode implements AutoCloseable {
         }
         CollectionFilter coverage = CollectionFilter.unite(
                 streamFilters.values().stream().map(StreamFilter::collections).toList());
-        if (current == null || !current.getCoverage().equals(coverage)) {
-            stopReader();
-            ResumePoint start = current == null ? spool.findResumePoint() : current.getResumePoint();
+        if (current == null) {
+            long startCounter = Math.min(getNeededCounter(), spool.getLastCounter()) - 1;
             current = new SourceReader(
                     spool,
-                    priority,
                     coverage,
-                    start,
+                    startCounter,
                     source,
                     environment,
                     settings,
@@ -222,17 +250,52 @@ public final class SpoolNode implements AutoCloseable {
                     server::answerRequests);
             reader = current;
         }
-        current.superviseCursor(findFurthestPeer(spools));
+        // A reader leaves a valid cursor only if its own spool holds every event from there to the head.
+        long counter = current.getCounter();
+        current.superviseCursor(
+                coverage,
+                isOvertaken()
+                        && spool.getHeldCounters().contains(counter)
+                        && !peers.isLagging(spool.findRangeEnd(counter)));
     }
 
+    /** A lagging reader is live, so it gets no stand-in. But a stand-in that is current continues until it has caught up. */
     private boolean isReaderNeeded(List<NodeId> spools, long nowNanos) {
         List<NodeId> preceding = spools.subList(0, Math.max(0, spools.indexOf(nodeId)));
         // Until the first heartbeats can have returned, a peer that has not answered counts as live.
-        boolean isStarting = nowNanos - startedAtNanos < PEER_TIMEOUT_NANOS;
+        boolean isStarting = nowNanos - startedAtNanos < SpoolPeers.TIMEOUT_NANOS;
+        boolean isCurrent = getReaderCounter() > 0 && !peers.isLagging(getReaderCounter());
         return preceding.stream()
-                        .filter(peer -> findPeer(peer).map(PeerState::isLive).orElse(isStarting))
+                        .filter(peer -> peers.findPeer(peer)
+                                .map(state -> isCurrent ? peers.isCurrent(state) : state.isLive())
+                                .orElse(isStarting))
                         .count()
                 < READER_COUNT;
+    }
+
+    /** Returns whether this node's reader lags while another does not. The spool then also copies events ahead of it. */
+    private boolean isOvertaken() {
+        return getReaderCounter() > 0 && peers.isLagging(getReaderCounter()) && peers.hasCurrentReader();
+    }
+
+    private long getReaderCounter() {
+        SourceReader current = reader;
+        return current == null ? 0 : current.getCounter();
+    }
+
+    /** Readers that lag equally learn of it only from the source. After a failure, the lag counts from the peers' counters. */
+    private CompletableFuture<?> readSourceCounter() {
+        return (reader == null ? CompletableFuture.<ParsedSentinel>completedFuture(null) : source.readSentinel())
+                .handle((parsed, failure) ->
+                        sourceCounter = parsed instanceof SentinelDocument sentinel ? sentinel.counter() : 0);
+    }
+
+    private long countSoleCounters(long endCounter) {
+        RangeSet<Long> needed = spool.getHeldCounters()
+                .subRangeSet(Range.closedOpen(Math.min(getNeededCounter(), endCounter), endCounter));
+        return CounterRange.listRanges(peers.subtractHeldCounters(needed, nodeId)).stream()
+                .mapToLong(range -> range.end() - range.first())
+                .sum();
     }
 
     private void stopReader() {
@@ -241,44 +304,6 @@ public final class SpoolNode implements AutoCloseable {
             current.stopReader();
             reader = null;
         }
-    }
-
-    private void sendHeartbeat(NodeId peer) {
-        if (!peer.equals(nodeId) && pendingHeartbeats.add(peer)) {
-            environment
-                    .callNode(peer, SpoolMethods.GET_STATE, true, Duration.ofNanos(PEER_TIMEOUT_NANOS))
-                    .whenComplete((state, failure) -> {
-                        heartbeats.compute(
-                                peer,
-                                (unused, previous) ->
-                                        failure == null ? new Heartbeat(state, environment.getNanos()) : null);
-                        pendingHeartbeats.remove(peer);
-                    });
-        }
-    }
-
-    private Optional<PeerState> findPeer(NodeId peer) {
-        return Optional.ofNullable(heartbeats.get(peer))
-                .filter(heartbeat -> environment.getNanos() - heartbeat.receivedAtNanos() < 2 * PEER_TIMEOUT_NANOS)
-                .map(Heartbeat::state);
-    }
-
-    private @Nullable ResumePoint findFurthestPeer(List<NodeId> spools) {
-        return spools.stream()
-                .flatMap(peer -> findPeer(peer).filter(PeerState::isLive).map(PeerState::resumePoint).stream())
-                .max(Comparator.comparingLong(point -> point.sentinel().counter()))
-                .orElse(null);
-    }
-
-    /** Live readers come first, since the copier takes the latest events only from the first peer with a cursor. */
-    private List<NodeId> listHeardPeers() {
-        Map<Boolean, List<NodeId>> peersByLiveness = environment.listSpools().stream()
-                .filter(peer -> findPeer(peer).isPresent())
-                .collect(Collectors.partitioningBy(
-                        peer -> findPeer(peer).filter(PeerState::isLive).isPresent()));
-        return Stream.of(true, false)
-                .flatMap(isLive -> requireNonNull(peersByLiveness.get(isLive)).stream())
-                .toList();
     }
 
     /** A stream that has not reported since this node started may need everything. */
@@ -303,9 +328,11 @@ public final class SpoolNode implements AutoCloseable {
         lastWrittenBytes = writtenBytes;
         lastPurgeNanos = nowNanos;
         status = buildStatus(limit);
+        recentCounters.add(spool.getLastCounter());
     }
 
     private SpoolStatus buildStatus(long limit) {
+        long lastCounter = spool.getLastCounter();
         List<SpoolStatus.Backlog> backlogs = new ArrayList<>();
         for (StreamId streamId : streamFilters.keySet()) {
             long counter = streamCounters.getOrDefault(streamId, 0L);
@@ -323,11 +350,14 @@ public final class SpoolNode implements AutoCloseable {
                 current != null,
                 current != null && current.isHealthy(),
                 diskProblem != null || current == null ? diskProblem : current.getProblem(),
-                spool.getLastCounter(),
+                lastCounter,
                 spool.getBytesAfter(0),
                 limit,
                 (long) bytesPerSecond,
                 spool.getEvictedCounter(),
+                getReaderCounter() == 0 ? 0 : NANOSECONDS.toMillis(peers.getLagNanos(getReaderCounter())),
+                countSoleCounters(recentCounters.element()),
+                CounterRange.listRanges(spool.getHeldCounters()),
                 backlogs);
     }
 
@@ -340,15 +370,9 @@ public final class SpoolNode implements AutoCloseable {
 
     /** A failure of the disk is reported and survived, because the other spools have the same events. */
     private void repeatAsyncTask(long delayNanos, Supplier<CompletableFuture<?>> task) {
-        long dueNanos = environment.getNanos() + delayNanos;
-        Supplier<CompletableFuture<?>> timedTask = () -> {
-            long nowNanos = environment.getNanos();
-            priority.recordTaskDelay(nowNanos - dueNanos, nowNanos);
-            return task.get();
-        };
         environment.scheduleTask(delayNanos, () -> {
             if (!isClosed) {
-                CompletableFuture.supplyAsync(timedTask, environment.getExecutor())
+                CompletableFuture.supplyAsync(task, environment.getExecutor())
                         .thenCompose(result -> result)
                         .whenComplete((unused, failure) -> {
                             if (failure != null) {

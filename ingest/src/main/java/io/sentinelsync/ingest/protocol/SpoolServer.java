@@ -1,9 +1,12 @@
 package io.sentinelsync.ingest.protocol;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.BackgroundBudget.Work;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
@@ -14,6 +17,7 @@ import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.Segment;
 import io.sentinelsync.ingest.spool.SegmentHeader;
 import io.sentinelsync.ingest.spool.Spool;
+import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
@@ -39,11 +43,11 @@ final class SpoolServer {
     private static final long MAX_SCANNED_BYTES = 16 << 20;
     private static final int MAX_SCAN_FACTOR = 16;
 
-    /** A stream that is held back still advances, so that it does not take the spool for stuck. */
-    private static final int HELD_REPLY_BYTES = 64 << 10;
+    /** A stream that waits for the background budget still advances, so that it does not take the spool for stuck. */
+    private static final int MIN_REPLY_BYTES = 64 << 10;
 
     private final Spool spool;
-    private final ReaderPriority priority;
+
     private final IngestEnvironment environment;
     private final Function<StreamId, @Nullable StreamFilter> streamFilters;
     private final long fetchIntervalNanos;
@@ -61,12 +65,11 @@ final class SpoolServer {
 
     SpoolServer(
             Spool spool,
-            ReaderPriority priority,
             IngestEnvironment environment,
             Function<StreamId, @Nullable StreamFilter> streamFilters,
             Duration fetchInterval) {
         this.spool = spool;
-        this.priority = priority;
+
         this.environment = environment;
         this.streamFilters = streamFilters;
         fetchIntervalNanos = fetchInterval.toNanos();
@@ -75,16 +78,28 @@ final class SpoolServer {
     CompletableFuture<ReadReply> readEvents(ReadRequest request, boolean isBacklog) {
         StreamFilter filter = streamFilters.apply(request.streamId());
         if (filter == null) {
-            return completedFuture(ReadReply.createEmpty(ReadOutcome.ABSENT));
+            // The node's metadata is behind, so it cannot tell whether it holds the position.
+            return failedFuture(new ServiceException(
+                    SpoolError.SPOOL_UNAVAILABLE,
+                    "The spool does not know streamId=%s.".formatted(request.streamId())));
         }
         long dueNanos = environment.getNanos() + fetchIntervalNanos;
-        BooleanSupplier isHeld = () -> isBacklog
-                ? priority.shouldHoldBacklogs(environment.getNanos())
-                : priority.shouldHoldAllStreams(environment.getNanos());
-        var reduced = new ReadRequest(request.streamId(), request.sentinel(), request.offset(), HELD_REPLY_BYTES);
+        SegmentOffset offset = request.offset();
+        Segment segment = offset == null ? null : spool.getSegment(offset.segmentId());
+        boolean isCharged =
+                isBacklog && !(offset != null && segment != null && segment.isInMemory(offset.eventIndex()));
+        BackgroundBudget budget = environment.getBackgroundBudget();
+        BooleanSupplier isAdmitted = () -> !isCharged || budget.getWaitNanos(Work.SPOOL, environment.getNanos()) == 0;
+        var reduced = new ReadRequest(request.streamId(), request.sentinel(), offset, MIN_REPLY_BYTES);
         return submitRequest(
-                () -> !isHeld.getAsBoolean() && isReadReady(request, filter, dueNanos),
-                () -> isHeld.getAsBoolean() ? serveRead(reduced, filter).markHeld() : serveRead(request, filter),
+                () -> isAdmitted.getAsBoolean() && isReadReady(request, filter, dueNanos),
+                () -> {
+                    ReadReply reply = serveRead(isAdmitted.getAsBoolean() ? request : reduced, filter);
+                    if (isCharged) {
+                        budget.chargeBytes(Work.SPOOL, EventCodec.estimateSize(reply.events()), environment.getNanos());
+                    }
+                    return reply;
+                },
                 environment.getExecutor());
     }
 
@@ -163,8 +178,7 @@ final class SpoolServer {
             return eventCount >= BACKLOG_EVENT_COUNT || (eventCount > 0 && environment.getNanos() - dueNanos >= 0);
         }
         return !isBehind(head, request.sentinel())
-                || (segment == null
-                        && !listCandidates(request.sentinel().counter(), filter).isEmpty());
+                || !listCandidates(request.sentinel().counter(), filter).isEmpty();
     }
 
     private ReadReply serveRead(ReadRequest request, StreamFilter filter) {
@@ -233,8 +247,7 @@ final class SpoolServer {
             isFull = selectedBytes >= request.maxBytes() || scannedBytes >= maxScannedBytes;
         }
         SegmentHeader header = segment.getHeader();
-        return new ReadReply(
-                outcome, selected, new SegmentOffset(header.id(), eventIndex), header.cursorId(), isFull, false);
+        return new ReadReply(outcome, selected, new SegmentOffset(header.id(), eventIndex), header.cursorId(), isFull);
     }
 
     private List<Segment> listCandidates(long counter, StreamFilter filter) {

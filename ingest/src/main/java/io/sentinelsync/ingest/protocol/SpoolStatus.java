@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param lastCounter the counter of the latest sentinel event that it holds
  * @param bytesPerSecond how fast it grows before purging, over about the last ten seconds
  * @param evictedCounter the highest counter that it has deleted for lack of space, or 0
+ * @param lagMillis for how long a bump has been known that its reader has yet to deliver
+ * @param soleCounterCount the bumps that a stream needs, that are not the latest, and that no peer which answers holds
+ * @param heldCounters null from a node of release 0.2.0
  */
 public record SpoolStatus(
         boolean isReader,
@@ -23,6 +26,9 @@ public record SpoolStatus(
         long maxBytes,
         long bytesPerSecond,
         long evictedCounter,
+        long lagMillis,
+        long soleCounterCount,
+        @Nullable List<SpoolMethods.CounterRange> heldCounters,
         List<Backlog> backlogs) {
     /**
      * What the spool keeps for one stream.

@@ -122,7 +122,7 @@ public final class Segment {
 
     /** Returns whether a read from {@code eventIndex} needs no disk. */
     public synchronized boolean isInMemory(long eventIndex) {
-        return eventIndex >= firstRecentIndex;
+        return eventIndex >= firstRecentIndex && (isRecording || !recentEvents.isEmpty());
     }
 
     /** Returns the number of events that the reader has recorded in this segment. */

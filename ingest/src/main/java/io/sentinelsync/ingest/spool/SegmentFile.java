@@ -5,6 +5,7 @@ import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.source.ChangeEvent;
+import java.io.EOFException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The blocks of one segment on disk. Thread-safe. It keeps no index in memory: a search reads the blocks' summaries.
  * When a block is torn or damaged, the segment ends before it, and the spool copies the rest from a peer again.
+ * Any other failure of a read changes nothing, and is thrown as SPOOL_UNAVAILABLE.
  */
 final class SegmentFile {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
@@ -52,6 +54,7 @@ final class SegmentFile {
                 lastBlock = block;
             }
         } catch (UncheckedIOException | ServiceException e) {
+            throwUnlessDamage(e);
             logDamage(e);
         }
         Bytes payload = findPayload(block -> true).map(Map.Entry::getValue).orElse(null);
@@ -135,6 +138,7 @@ final class SegmentFile {
                 previous = block;
             }
         } catch (UncheckedIOException | ServiceException e) {
+            throwUnlessDamage(e);
             discardBlocksAfter(previous, e);
         }
         return Optional.empty();
@@ -143,6 +147,12 @@ final class SegmentFile {
     private Block readSuccessor(Block previous) {
         long offset = previous.getEndOffset();
         return Block.decodeSummary(offset, disk.readBytes(segmentId, offset, Block.SUMMARY_BYTES));
+    }
+
+    private static void throwUnlessDamage(RuntimeException failure) {
+        if (failure instanceof UncheckedIOException && !(failure.getCause() instanceof EOFException)) {
+            throw new ServiceException(SpoolError.SPOOL_UNAVAILABLE, String.valueOf(failure.getMessage()), failure);
+        }
     }
 
     private synchronized void discardBlocksAfter(Block intact, RuntimeException cause) {

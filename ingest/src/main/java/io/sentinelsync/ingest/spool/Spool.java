@@ -76,6 +76,14 @@ public final class Spool {
         return head;
     }
 
+    /** Returns the first counter of the segment that the node's cursor is recording, or {@link Long#MAX_VALUE}. */
+    public long getRecordingCounter() {
+        Head current = head;
+        return current == null || current.segment() == null
+                ? Long.MAX_VALUE
+                : current.segment().getFirstCounter();
+    }
+
     public @Nullable Segment getSegment(long segmentId) {
         return segments.get(segmentId);
     }
@@ -93,13 +101,9 @@ public final class Spool {
                 .toList();
     }
 
-    /** Returns the counters from which a segment leads to the next sentinel event, or will soon. */
+    /** Returns the counters from which a segment leads to the next sentinel event. */
     public RangeSet<Long> getHeldCounters() {
         RangeSet<Long> counters = TreeRangeSet.create();
-        Head current = head;
-        if (current != null && current.segment() != null) {
-            counters.add(Range.atLeast(current.segment().getFirstCounter()));
-        }
         segments.values()
                 .forEach(
                         segment -> counters.add(Range.closedOpen(segment.getFirstCounter(), segment.getLastCounter())));
@@ -114,17 +118,26 @@ public final class Spool {
                 : counter == lastCounter && counter > 0;
     }
 
-    /** Returns where a cursor continues the segment that reaches furthest, or null if there is none. */
-    public @Nullable ResumePoint findResumePoint() {
-        for (Segment segment : listSegments(candidate -> candidate.getLastCounter() > candidate.getFirstCounter())) {
-            long counter = segment.getLastCounter();
-            SentinelChange previous = segment.readSentinel(counter - 1);
-            SentinelChange last = segment.readSentinel(counter);
+    /** Returns the end of the first range of held counters that leads beyond {@code counter}, or 0 if there is none. */
+    public long findRangeEnd(long counter) {
+        return getHeldCounters().subRangeSet(Range.atLeast(counter)).asRanges().stream()
+                .mapToLong(Range::upperEndpoint)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Returns where a cursor continues from {@link #findRangeEnd}, so that it reads the gap that follows, or null. */
+    public @Nullable ResumePoint findResumePoint(long counter) {
+        long end = findRangeEnd(counter);
+        for (Segment segment : listSegments(other -> other.getFirstCounter() < end && end <= other.getLastCounter())) {
+            SentinelChange previous = segment.readSentinel(end - 1);
+            SentinelChange last = segment.readSentinel(end);
             if (previous != null && last != null) {
                 return new ResumePoint(previous.token(), EventCodec.getSentinelId(last));
             }
         }
-        return null;
+        // The reads may have found damage, which shortens the range.
+        return findRangeEnd(counter) < end ? findResumePoint(counter) : null;
     }
 
     /**

@@ -3,6 +3,8 @@ package io.sentinelsync.ingest.spool;
 import com.google.common.io.MoreFiles;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DurableFiles;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -56,6 +58,9 @@ public final class SpoolDirectory implements SpoolDisk {
                 file.seek(offset);
                 file.readFully(data);
                 return Bytes.wrap(data);
+            } catch (FileNotFoundException e) {
+                // The same exception reports a lack of descriptors or permissions.
+                throw Files.notExists(getFile(segmentId)) ? new EOFException(e.getMessage()) : e;
             }
         });
     }

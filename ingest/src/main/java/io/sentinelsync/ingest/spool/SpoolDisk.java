@@ -9,7 +9,7 @@ public interface SpoolDisk {
 
     long getSize(long segmentId);
 
-    /** Fails if the file ends before {@code offset + length}. */
+    /** Fails with the cause {@link java.io.EOFException} if the file is missing or ends before {@code offset + length}. */
     Bytes readBytes(long segmentId, long offset, int length);
 
     /** Creates the file if necessary, and makes {@code data} its end, starting at {@code offset}. */

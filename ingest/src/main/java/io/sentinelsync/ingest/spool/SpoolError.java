@@ -9,8 +9,10 @@ public enum SpoolError implements ErrorCode {
     /** The spool has discarded events that a stream still needed. */
     SPOOL_FULL,
     SPOOL_WRITE_FAILED,
-    /** The node has no spool, or is still loading it. */
+    /** The node has no spool, is still loading it, or cannot read a file at present. */
     SPOOL_UNAVAILABLE,
+    /** The source has lost a stream's position, and a spool that may hold it does not answer. */
+    SPOOL_AWAITED,
     /** Not a failure: a stream closes its cursor because it must change between the spools and the source. */
     CURSOR_REROUTED
 }

@@ -73,7 +73,7 @@ class SpoolFilesTest {
         Spool spool = loadSpool(file.getParent());
 
         assertThat(readAllEvents(spool)).isEqualTo(recorded);
-        assertThat(spool.findResumePoint())
+        assertThat(spool.findResumePoint(0))
                 .isEqualTo(new ResumePoint(new ResumeToken(Bytes.fromUtf8("token3")), new SentinelId(1, 4, -4)));
     }
 
@@ -116,6 +116,31 @@ class SpoolFilesTest {
         assertThat(copy.appendCopy(segmentId, start.length(), remainder, 0)).isTrue();
 
         assertThat(readAllEvents(copy)).isEqualTo(recorded);
+    }
+
+    @Test
+    void reportsLoadedSegmentAsNotInMemory() {
+        assertThat(loadSpool(file.getParent())
+                        .listSegments(unused -> true)
+                        .get(0)
+                        .isInMemory(0))
+                .isFalse();
+    }
+
+    @Test
+    void keepsSegmentWhileFileCannotBeOpenedAndDropsItWhenFileIsMissing() throws IOException {
+        Spool spool = loadSpool(file.getParent());
+        Files.delete(file);
+        Files.createDirectory(file);
+        assertThatThrownBy(() -> readAllEvents(spool)).hasMessageContaining(file.toString());
+
+        Files.delete(file);
+        Files.write(file, content);
+        assertThat(readAllEvents(spool)).isEqualTo(recorded);
+
+        Files.delete(file);
+        assertThat(readAllEvents(spool)).isEmpty();
+        assertThat(spool.getHeldCounters().isEmpty()).isTrue();
     }
 
     @Test

@@ -37,6 +37,7 @@ import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import java.security.SecureRandom;
 import java.util.List;
@@ -172,8 +173,8 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     }
 
     @Override
-    public boolean rejectCursor() {
-        return router.rejectCursor();
+    public @Nullable ServiceException rejectCursor(@Nullable SentinelId position, ServiceException cause) {
+        return router.rejectCursor(position, cause);
     }
 
     @Override

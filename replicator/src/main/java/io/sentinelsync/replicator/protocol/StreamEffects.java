@@ -2,8 +2,10 @@ package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.sentinel.SentinelId;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +17,9 @@ public interface StreamEffects {
     /** Opens a cursor at {@code start}, or at about the present, and fetches from it until {@link #closeCursor}. */
     void openCursor(long cursorId, @Nullable ResumePoint start);
 
-    /** Reports that the cursor cannot continue from the position, and returns whether another one might. */
-    boolean rejectCursor();
+    /** Reports that the cursor cannot continue from {@code position}. Returns the failure to report, or null if no cursor can. */
+    @Nullable
+    ServiceException rejectCursor(@Nullable SentinelId position, ServiceException cause);
 
     void closeCursor();
 

@@ -166,8 +166,8 @@ public final class StreamProtocol {
         }
         if (ServiceException.hasCode(failure, SpoolError.CURSOR_REROUTED)) {
             cursor.closeCursor(nowNanos);
-        } else if (SourceException.hasKind(failure, SourceException.Kind.POSITION_LOST) && !effects.rejectCursor()) {
-            handleLostPosition((SourceException) failure, nowNanos);
+        } else if (SourceException.hasKind(failure, SourceException.Kind.POSITION_LOST)) {
+            rejectCursor((SourceException) failure, nowNanos);
         } else {
             recordCursorFailure(failure, nowNanos);
         }
@@ -409,10 +409,15 @@ public final class StreamProtocol {
 
     private void handleMismatch(long nowNanos) {
         Reason mismatch = position.describeMismatch();
-        if (effects.rejectCursor()) {
-            recordCursorFailure(new ServiceException(mismatch.toErrorCode(), mismatch.message()), nowNanos);
+        rejectCursor(new ServiceException(mismatch.toErrorCode(), mismatch.message()), nowNanos);
+    }
+
+    private void rejectCursor(ServiceException cause, long nowNanos) {
+        ServiceException failure = effects.rejectCursor(position.getLastSentinel(), cause);
+        if (failure == null) {
+            handleLostPosition(cause, nowNanos);
         } else {
-            restartSnapshot(mismatch, nowNanos);
+            recordCursorFailure(failure, nowNanos);
         }
     }
 

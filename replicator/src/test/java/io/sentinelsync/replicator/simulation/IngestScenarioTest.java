@@ -179,7 +179,7 @@ class IngestScenarioTest extends ScenarioTestBase {
         }
 
         stream.electLeader();
-        spools.get(0).startSpool();
+        spools.forEach(ModelSpool::startSpool);
 
         assertResnapshotsOnce(ReplicatorError.RESUME_MISMATCH);
     }

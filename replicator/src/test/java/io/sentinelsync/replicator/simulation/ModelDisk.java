@@ -19,6 +19,7 @@ final class ModelDisk implements SpoolDisk {
     private final Map<Long, Integer> syncedSizes = new ConcurrentHashMap<>();
 
     boolean failsWrites;
+    boolean failsReads;
     boolean ignoresSyncs;
 
     ModelDisk(EventLoop loop) {
@@ -63,6 +64,9 @@ final class ModelDisk implements SpoolDisk {
 
     @Override
     public Bytes readBytes(long segmentId, long offset, int length) {
+        if (failsReads) {
+            throw new UncheckedIOException(new IOException("Too many open files"));
+        }
         byte[] content = files.get(segmentId);
         if (content == null || offset + length > content.length) {
             throw new UncheckedIOException(new EOFException());

@@ -22,12 +22,13 @@ record ModelDocument(int id, int ownerMask, long version, boolean isInvalid) {
         return new ModelDocument(reader.readInt(), reader.readByte(), reader.readLong(), reader.readBoolean());
     }
 
-    Bytes encode() {
+    Bytes encode(int paddingBytes) {
         return new BinaryWriter(16)
                 .writeInt(id)
                 .writeByte(ownerMask)
                 .writeLong(version)
                 .writeBoolean(isInvalid)
+                .writeRaw(Bytes.wrap(new byte[paddingBytes]))
                 .toBytes();
     }
 

@@ -23,6 +23,7 @@ import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceException;
@@ -140,8 +141,8 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     }
 
     @Override
-    public boolean rejectCursor() {
-        return router.rejectCursor();
+    public ServiceException rejectCursor(SentinelId position, ServiceException cause) {
+        return router.rejectCursor(position, cause);
     }
 
     @Override
@@ -265,11 +266,13 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
         routedCursor = opened;
         IndexOverlay.Prefetch prefetch = protocol.openPrefetch();
         reportOutcome(
-                opened.fetchBatch(64L << loop.getRandom().nextInt(10)).thenApply(changes -> {
-                    List<StreamEvent> events = evaluator.evaluateEvents(changes);
-                    StreamEvent.prefetchRecords(events, prefetch);
-                    return events;
-                }),
+                opened.fetchBatch(Math.max(
+                                simulation.fetchBytes, 64L << loop.getRandom().nextInt(10)))
+                        .thenApply(changes -> {
+                            List<StreamEvent> events = evaluator.evaluateEvents(changes);
+                            StreamEvent.prefetchRecords(events, prefetch);
+                            return events;
+                        }),
                 (events, nowNanos) -> {
                     if (simulation.defect == Defect.EVENT_APPLIED_TWICE
                             && !events.isEmpty()

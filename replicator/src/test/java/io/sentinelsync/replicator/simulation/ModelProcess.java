@@ -8,6 +8,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.IngestEnvironment;
+import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.replicator.scan.ScanEnvironment;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
@@ -172,6 +173,7 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
                     Bytes encoded = method.responseCodec().encode(reply);
                     receiveMessage(() -> result.complete(method.responseCodec().decode(encoded)));
                 } else if (ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE)
+                        || ServiceException.hasCode(failure, SpoolError.SPOOL_UNAVAILABLE)
                         || (workerIndex >= 0 && ServiceException.unwrapFailure(failure) instanceof ServiceException)) {
                     receiveMessage(() -> result.completeExceptionally(failure));
                 } else {

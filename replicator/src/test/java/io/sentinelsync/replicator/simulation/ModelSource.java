@@ -76,6 +76,9 @@ final class ModelSource {
         /** The number of further document events after which the cursor delivers one twice, or negative for never. */
         int eventsUntilRedelivery = -1;
 
+        /** The cursor delivers only commits of at least this age, as one does that has a backlog. */
+        Duration lag = Duration.ZERO;
+
         private Cursor(CollectionFilter filter, int nextIndex) {
             this.filter = filter;
             this.nextIndex = nextIndex;
@@ -83,7 +86,9 @@ final class ModelSource {
 
         /** Runs {@code action} once a fetch would return events or fail. */
         void awaitCommit(Runnable action) {
-            if (nextIndex < log.size() || generation != cursorGeneration) {
+            if (nextIndex < log.size() && !isDeliverable()) {
+                loop.scheduleTask(Duration.ofMillis(20), action);
+            } else if (nextIndex < log.size() || generation != cursorGeneration) {
                 action.run();
             } else {
                 commitListeners.add(action);
@@ -96,7 +101,7 @@ final class ModelSource {
                 throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The cursor was closed.");
             }
             List<ChangeEvent> events = new ArrayList<>();
-            while (nextIndex < log.size() && events.size() < maxCount && !holdsCursors) {
+            while (nextIndex < log.size() && events.size() < maxCount && !holdsCursors && isDeliverable()) {
                 Commit commit = checkRetained(log.get(nextIndex++));
                 if (commit.isSentinelWrite) {
                     Commit image = hasReadTimeImages ? getLastCommit() : commit;
@@ -109,6 +114,10 @@ final class ModelSource {
                 }
             }
             return events;
+        }
+
+        private boolean isDeliverable() {
+            return loop.getNanos() - log.get(nextIndex).nanos >= lag.toNanos();
         }
 
         void closeCursor() {
@@ -137,6 +146,9 @@ final class ModelSource {
     private final Map<String, List<PendingRange>> splits = new HashMap<>();
     private long lastSequence;
     private long cursorGeneration;
+
+    /** Added to each document.  */
+    int paddingBytes;
 
     int outageCount;
     int maxRedeliveredEvents;
@@ -376,7 +388,7 @@ final class ModelSource {
                 .flatMap(stored -> stored.documents().values().stream())
                 .filter(document -> keys.containsKey(KEYS.get(document.id())))
                 .limit(maxDocumentCount)
-                .map(document -> new Chunk.ScannedDocument(KEYS.get(document.id()), document.encode()))
+                .map(document -> new Chunk.ScannedDocument(KEYS.get(document.id()), document.encode(paddingBytes)))
                 .toList();
         documents.forEach(unused -> scannedCollections.add(request.collection()));
         if (documents.size() < maxDocumentCount) {
@@ -401,8 +413,8 @@ final class ModelSource {
         documents.compute(id, (key, previous) -> document);
         commit.collections = new TreeMap<>(commit.collections);
         commit.collections.put(collection, new StoredCollection(stored.identity(), documents));
-        commit.dataEvent =
-                new ChangeEvent.DocumentChange(collection, KEYS.get(id), document == null ? null : document.encode());
+        commit.dataEvent = new ChangeEvent.DocumentChange(
+                collection, KEYS.get(id), document == null ? null : document.encode(paddingBytes));
     }
 
     private Commit appendCommit() {

@@ -17,6 +17,8 @@ import io.sentinelsync.ingest.protocol.SpoolSettings;
 import io.sentinelsync.ingest.protocol.SpoolStatus;
 import io.sentinelsync.ingest.spool.Spool;
 import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Runs the production {@link SpoolNode} on a model disk, the model source and the simulated network. */
@@ -48,6 +51,7 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
     boolean ignoresMetadata;
     boolean refusesReads;
     boolean refusesCopies;
+    private Duration lag = Duration.ZERO;
 
     ModelSpool(Simulation simulation, NodeId id) {
         this.simulation = simulation;
@@ -56,14 +60,21 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
         SpoolMethods.registerHandlers(this, () -> node);
     }
 
-    /** Starts a process on the disk, unless one is running. */
+    /** Starts a process on the disk, unless one is running. While the disk cannot be read, it tries again every second. */
     void startSpool() {
         if (process == null || process.isCrashed()) {
+            Spool spool;
+            try {
+                spool = new Spool(disk, simulation.loop.getNanos());
+            } catch (ServiceException e) {
+                simulation.loop.scheduleTask(Duration.ofSeconds(1), this::startSpool);
+                return;
+            }
             ReplicatorSettings settings = Simulation.SETTINGS;
             process = new ModelProcess(simulation, id);
             node = new SpoolNode(
                     id,
-                    new Spool(disk, process.getNanos()),
+                    spool,
                     simulation.listStreamFilters(),
                     this,
                     process,
@@ -82,6 +93,18 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
         process.crashProcess();
         if (cursor != null) {
             cursor.closeCursor();
+        }
+    }
+
+    BooleanSupplier startHandover() {
+        return node.startHandover();
+    }
+
+    /** Makes the spool's present and future cursors deliver each event only after {@code newLag}. */
+    void setLag(Duration newLag) {
+        lag = newLag;
+        if (cursor != null) {
+            cursor.lag = newLag;
         }
     }
 
@@ -142,12 +165,23 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
         CollectionFilter selected = simulation.defect == Defect.SPOOL_CLAIMS_WIDER_COVERAGE
                 ? CollectionFilter.of(List.of(), List.of("orders"))
                 : coverage;
-        return process.openSourceCursor(selected, token, opened -> cursor = opened);
+        return process.openSourceCursor(selected, token, opened -> {
+            cursor = opened;
+            opened.lag = lag;
+        });
     }
 
     @Override
     public void requestBarrier(long nonce) {
         simulation.sendStamp(new Stamp.Barrier(SourceReader.READER_ID, nonce));
+    }
+
+    @Override
+    public CompletableFuture<ParsedSentinel> readSentinel() {
+        return process.callSource(() -> {
+            simulation.source.checkAvailable();
+            return SentinelDocument.parse(isCutOffFromSource ? null : simulation.source.getLastCommit().sentinel);
+        });
     }
 
     private ReadReply introduceDefect(ReadRequest request, ReadReply reply) {
@@ -163,6 +197,6 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
             events.remove(0);
         }
         long cursorId = simulation.defect == Defect.REOPEN_IS_NOT_REPORTED ? 1 : reply.cursorId();
-        return new ReadReply(outcome, events, reply.nextOffset(), cursorId, reply.hasBacklog(), reply.isHeld());
+        return new ReadReply(outcome, events, reply.nextOffset(), cursorId, reply.hasBacklog());
     }
 }

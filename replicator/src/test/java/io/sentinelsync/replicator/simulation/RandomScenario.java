@@ -59,6 +59,7 @@ final class RandomScenario {
         source.maxReadLagCommits = loop.drawElement(List.of(0, 5, 100));
         source.splitLossProbability = loop.drawElement(List.of(0.0, 0.5));
         source.rangeDocumentCount = loop.drawElement(List.of(5, 5000));
+        source.paddingBytes = loop.drawElement(List.of(0, 0, 0, 2000));
         // The last collection does not exist until a stream is running.
         for (int count = random.nextInt(40); count > 0; count--) {
             writeRandomDocument(COLLECTIONS.subList(0, 2));
@@ -174,6 +175,8 @@ final class RandomScenario {
                 () -> applyTemporarily(isFaulty -> spool.disk.failsWrites = isFaulty),
                 () -> applyTemporarily(isFaulty -> spool.maxBytes = isFaulty ? 200 : Long.MAX_VALUE),
                 () -> applyTemporarily(isFaulty -> spool.refusesReads = isFaulty),
+                () -> applyTemporarily(isFaulty -> spool.disk.failsReads = isFaulty),
+                () -> applyTemporarily(isFaulty -> spool.setLag(isFaulty ? loop.drawDuration(3000) : Duration.ZERO)),
                 () -> applyTemporarily(isFaulty -> {
                     spool.isCutOffFromSource = isFaulty;
                     Optional.ofNullable(spool.getCursor()).ifPresent(ModelSource.Cursor::closeCursor);

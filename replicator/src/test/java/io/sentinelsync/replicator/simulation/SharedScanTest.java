@@ -233,7 +233,7 @@ class SharedScanTest extends ScenarioTestBase {
     @Test
     void obeysLimitOnSourceBytes() {
         int documentBytes =
-                source.getLastCommit().findDocument(ORDERS, 0).encode().length();
+                source.getLastCommit().findDocument(ORDERS, 0).encode(0).length();
         simulation.workerLimits = new WorkerLimits(4000, 2, documentBytes);
         for (ModelWorker worker : simulation.workers) {
             worker.crashWorker();

@@ -37,6 +37,9 @@ final class Simulation {
     /** Small enough that a run fills many segments. */
     long segmentBytes = 1000;
 
+    /** The size of a leader's fetches, or 0 for small random ones. */
+    long fetchBytes;
+
     /** Small enough that a snapshot takes many chunks and entries. */
     ResourceLimits limits = new ResourceLimits(1000, 4000, 512);
 

@@ -57,6 +57,8 @@ public record Condition(
         DEPLOYMENT_HELD,
         DOCUMENTS_REJECTED,
         TOO_FEW_READERS,
+        READER_LAGGING,
+        SPOOL_SINGLE_COPY,
         SPOOL_UNREACHABLE,
         SPOOL_FAILING
     }
