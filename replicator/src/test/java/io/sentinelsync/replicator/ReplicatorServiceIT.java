@@ -27,6 +27,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamHead;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.StreamState;
+import io.sentinelsync.ingest.protocol.SourceReader;
 import io.sentinelsync.source.MongoServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -190,12 +191,20 @@ class ReplicatorServiceIT {
             nodes.values().forEach(node -> node.isSourceReachable = true);
 
             // The scan that outlasts the read timeout (2 s) must also outlast the timeouts of a silent cursor (8 s).
-            waitUntil(() -> mongo.countRunningScans(database, 100) >= readerCount);
+            String readerId = SourceReader.READER_ID.toString();
+            List<Long> cursorIds = await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> mongo.listScanningCursors(database, readerId, 100), ids -> ids.size() >= readerCount);
             await().atMost(TestCluster.TIMEOUT)
                     .failFast(
-                            "A cursor that was advancing has been closed.",
-                            () -> mongo.countRunningScans(database, 100) < readerCount)
-                    .until(() -> mongo.countRunningScans(database, 400) >= readerCount);
+                            "A reader's cursor that was advancing has been closed.",
+                            () -> mongo.listScanningCursors(database, readerId, 100).stream()
+                                            .filter(cursorIds::contains)
+                                            .count()
+                                    < readerCount)
+                    .until(() -> mongo.listScanningCursors(database, readerId, 400).stream()
+                                    .filter(cursorIds::contains)
+                                    .count()
+                            >= readerCount);
             assertThat(mongo.countRunningScans(database, 0)).isBetween(readerCount, maxCursorCount);
         } finally {
             mongo.setOplogScanSlow(false);

@@ -160,6 +160,21 @@ public final class MongoServer implements AutoCloseable {
                 .size();
     }
 
+    /** Returns the IDs of those scans' cursors that were opened with {@code comment}. */
+    public List<Long> listScanningCursors(String database, String comment, int minYieldCount) {
+        return runAdminCommand(
+                        "{currentOp: 1, op: 'getmore', ns: {$regex: '^%s[.]'}, 'cursor.originatingCommand.comment': '%s', numYields: {$gte: %d}}"
+                                .formatted(database, comment, minYieldCount))
+                .getArray("inprog")
+                .stream()
+                .map(operation -> operation
+                        .asDocument()
+                        .getDocument("command")
+                        .getInt64("getMore")
+                        .getValue())
+                .toList();
+    }
+
     /** Kills the process, starts it on the same data and port, and returns when it accepts writes. */
     public void restartProcess() throws IOException {
         killProcess();
