@@ -1,7 +1,6 @@
 package io.sentinelsync.replicator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.core.StreamState;
 import io.sentinelsync.replicator.ReplicatorError;
@@ -186,8 +185,11 @@ class IngestScenarioTest extends ScenarioTestBase {
 
     @Test
     void resnapshotsWhenRestoreKeepsItsTokenAndReadersAreInNextEpoch() {
-        stream.requestCheckpoint();
-        loop.runFor(Duration.ofMillis(100));
+        long nonce = stream.requestCheckpoint();
+        simulation.runUntil(() -> stream.checker.isAnswered(nonce)
+                && source.findSentinelWrites(
+                                stream.getProgress().position().sentinel().counter() + 1)
+                        .isEmpty());
         stream.getLeader().crashLeader();
         long lastCounter = stream.getProgress().position().sentinel().counter();
         assertThat(source.findSentinelWrites(lastCounter + 1)).isEmpty();
@@ -210,18 +212,6 @@ class IngestScenarioTest extends ScenarioTestBase {
 
         assertResnapshotsOnce(ReplicatorError.RESNAPSHOT_REQUESTED);
         assertThat(listNewOperations()).isEmpty();
-    }
-
-    @Test
-    void publishesUndoneWritesIfReopenIsNotReported() {
-        simulation.defect = Defect.REOPEN_IS_NOT_REPORTED;
-
-        assertThatThrownBy(() -> {
-                    restoreSourceAfterChunkRead();
-                    simulation.awaitConvergence();
-                })
-                .isInstanceOf(PromiseChecker.Violation.class)
-                .hasMessageStartingWith("P2");
     }
 
     @Test
@@ -407,7 +397,7 @@ class IngestScenarioTest extends ScenarioTestBase {
     }
 
     /** The stream's own cursor, on the spools, stays open throughout. Only the readers notice the restore. */
-    private void restoreSourceAfterChunkRead() {
+    void restoreSourceAfterChunkRead() {
         ModelLeader leader = stream.getLeader();
         simulation.chunkDelay = Duration.ofMillis(500);
         leader.runOnLeader(nowNanos -> leader.protocol.requestResnapshot(() -> {}, nowNanos));

@@ -78,7 +78,8 @@ class InterleavingTest extends ScenarioTestBase {
     void raisesCheckpointsWhenSourceIsRestoredUnderIdleStream() {
         ModelSource.Commit backup = source.getLastCommit();
         source.deleteDocument(ORDERS, 3);
-        loop.runFor(Duration.ofSeconds(30));
+        // The restore must undo more bumps than the readers request when they start a segment.
+        loop.runFor(Duration.ofSeconds(300));
 
         restoreBackup(backup);
 
