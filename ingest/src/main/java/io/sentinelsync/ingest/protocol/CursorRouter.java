@@ -153,9 +153,8 @@ public final class CursorRouter {
             // The stream has advanced on this cursor, so no spool has been asked about its present position.
             return cause;
         }
-        List<NodeId> awaited = listUnrejectedSpools().stream()
-                .filter(node -> !lackingSpools.contains(node))
-                .toList();
+        List<NodeId> awaited = listUnrejectedSpools();
+        awaited.removeAll(lackingSpools);
         return awaited.isEmpty()
                 ? null
                 : new ServiceException(

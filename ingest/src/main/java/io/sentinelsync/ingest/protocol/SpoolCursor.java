@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class SpoolCursor implements AsyncCursor {
     private static final long CHANGEOVER_NANOS = MILLISECONDS.toNanos(10);
     private static final long BACKLOG_CHANGEOVER_NANOS = MILLISECONDS.toNanos(500);
-    private static final long HEAD_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
     private static final int MAX_LIVE_REPLY_BYTES = 1 << 20;
     private static final int MAX_KNOWN_CURSORS = 16;
 
@@ -184,8 +183,10 @@ final class SpoolCursor implements AsyncCursor {
 
     /** Returns the spools that have answered that they hold nothing beyond {@code sentinel}. */
     synchronized List<NodeId> listSpoolsLacking(@Nullable SentinelId sentinel) {
+        if (!position.sentinel().equals(sentinel)) {
+            return List.of();
+        }
         return sessions.values().stream()
-                .filter(session -> position.sentinel().equals(sentinel))
                 .filter(session -> session.failure == null ? session.isBehind : session.failure != Failure.UNREACHABLE)
                 .map(session -> session.node)
                 .toList();
@@ -370,8 +371,7 @@ final class SpoolCursor implements AsyncCursor {
                     () -> changeOverIfAhead(session, counter, hadBacklog ? waitingAt : null));
         }
         environment.scheduleTask(
-                counter < 0 || hasBacklog ? SpoolMethods.MAX_WAIT.toNanos() : HEAD_INTERVAL_NANOS,
-                () -> resumePolling(session));
+                counter < 0 || hasBacklog ? SpoolMethods.MAX_WAIT.toNanos() : 0, () -> resumePolling(session));
     }
 
     private synchronized void resumePolling(Session session) {
