@@ -79,7 +79,7 @@ class InterleavingTest extends ScenarioTestBase {
         ModelSource.Commit backup = source.getLastCommit();
         source.deleteDocument(ORDERS, 3);
         // The restore must undo more bumps than the readers request when they start a segment.
-        loop.runFor(Duration.ofSeconds(300));
+        loop.runFor(Duration.ofMinutes(5));
 
         restoreBackup(backup);
 
