@@ -85,6 +85,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
 
         sources.restartNodes(List.of(node), server.getUri(), "empty");
         sources.checkOnlyNodeRefused(node, "source=%s/empty".formatted(server.getAddress()));
+        assertThat(cluster.getAdmin().getStatus().at("/nodes/0/state").asText()).isEqualTo("refused");
         confirmEditOnEveryNode();
         assertThat(server.getClient().getDatabase("empty").listCollectionNames())
                 .isEmpty();

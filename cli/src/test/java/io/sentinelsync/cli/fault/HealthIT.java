@@ -167,6 +167,8 @@ class HealthIT extends DashboardFixture {
                     new Expected("critical", "STREAM_WITHOUT_LEADER", "lost its quorum", "StreamWithoutLeader"),
                     new Expected("warning", "TOO_FEW_READERS", "of the expected 2", "TooFewReaders"));
             page.waitForText("#conditions", "warningGATEWAY_NOT_READY", "node-3 accepts no clients");
+            assertThat(cluster.getAdmin().getStatus().at("/nodes/2/state").asText())
+                    .isEqualTo("isolated");
             JsonNode stream = cluster.getAdmin().getActiveStream(RULE_SET);
             assertThat(stream.required("lagMillis").isNull()).isTrue();
             assertThat(runOnCluster("status")).doesNotContain("normal", " 0 ms");

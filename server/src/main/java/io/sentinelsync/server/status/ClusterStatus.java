@@ -86,7 +86,7 @@ public record ClusterStatus(
     /**
      * A node.
      *
-     * @param state ready, starting, unreachable, failed, draining or removing
+     * @param state ready, starting, isolated, refused, unreachable, failed, draining or removing
      * @param report null if the node did not answer
      */
     public record NodeView(
@@ -98,6 +98,7 @@ public record ClusterStatus(
             FeatureLevel supportedFeatureLevel,
             @JsonUnwrapped @Nullable NodeReport report) {
         static final String STARTING = "starting";
+        static final String ISOLATED = "isolated";
     }
 
     /**

@@ -94,7 +94,7 @@ final class NodeConditions {
     }
 
     private void checkGateway(GatewayStatistics gateway) {
-        if (!gateway.ready() && node.state().equals(NodeView.STARTING)) {
+        if (!gateway.ready() && Set.of(NodeView.STARTING, NodeView.ISOLATED).contains(node.state())) {
             addCondition(
                     WARNING,
                     Code.GATEWAY_NOT_READY,

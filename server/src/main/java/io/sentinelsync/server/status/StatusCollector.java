@@ -79,7 +79,7 @@ public final class StatusCollector {
                 .sorted(Comparator.comparing(StreamView::ruleSet).thenComparing(StreamView::role))
                 .toList();
         List<NodeView> nodes = metadata.list(NodeRecord.TABLE).stream()
-                .map(node -> describeNode(node, reports.get(node.id())))
+                .map(node -> describeNode(node, reports.get(node.id()), latestMetadata.isPresent()))
                 .toList();
         var diagnosis = new Diagnosis(
                 Instant.now(),
@@ -218,14 +218,18 @@ public final class StatusCollector {
                         : MigrationView.fromCandidate(ruleSet, candidate, status.state()));
     }
 
-    private static NodeView describeNode(NodeRecord node, @Nullable NodeReport report) {
+    private static NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {
         String state;
         if (report == null) {
             state = node.failed() ? "failed" : "unreachable";
         } else if (node.lifecycle() != NodeLifecycle.ACTIVE) {
             state = node.lifecycle().name().toLowerCase(Locale.ROOT);
+        } else if (report.ready()) {
+            state = "ready";
+        } else if (!hasQuorum) {
+            state = NodeView.ISOLATED;
         } else {
-            state = report.ready() ? "ready" : NodeView.STARTING;
+            state = report.sourceRefusal() != null ? "refused" : NodeView.STARTING;
         }
         return new NodeView(
                 node.id(),

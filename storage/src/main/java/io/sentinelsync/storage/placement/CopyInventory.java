@@ -67,11 +67,14 @@ public record CopyInventory(MetadataSnapshot metadata, Map<NodeId, NodeStatistic
         var underReplicated = new BitSet();
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
             int[] copyCounts = new int[Buckets.PARTITION_COUNT];
-            for (NodeStatistics node : statistics.values()) {
-                node.findReplica(stream.id())
-                        .filter(replica -> !replica.behindLog())
-                        .ifPresent(replica -> replica.partitions().forEach(partition -> copyCounts[partition]++));
-            }
+            List<ReplicaStatistics> replicas = statistics.values().stream()
+                    .flatMap(node -> node.findReplica(stream.id()).stream())
+                    .toList();
+            // A replica on an empty disk claims its partitions at index 0, until it learns that the log is purged.
+            boolean isNewStream = replicas.stream().allMatch(replica -> replica.appliedIndex() == 0);
+            replicas.stream()
+                    .filter(replica -> !replica.behindLog() && (isNewStream || replica.appliedIndex() > 0))
+                    .forEach(replica -> replica.partitions().forEach(partition -> copyCounts[partition]++));
             IntStream.range(0, copyCounts.length)
                     .filter(partition -> copyCounts[partition] < Math.min(copyCount, nodeCount))
                     .forEach(underReplicated::set);
