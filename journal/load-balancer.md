@@ -16,6 +16,7 @@ HAProxy 2.6.12 before three mock nodes with TLS and nine streams, on a shared ma
 | A token of 32 KiB | 400 | 200 |
 
 With 5,000 streams the process grew by 80 KB for each, and used 4.6 ms of CPU for each connect. Idle, the checks and the script took 4.5% of a core.
+With 36 servers they took 40%, and 5% without TLS, so most of it is the checks' handshakes.
 
 | Option | Why not |
 |---|---|
@@ -43,7 +44,11 @@ The script closes connections 400 ms later, which exceeds `timeout connect`. To 
 
 An isolated node sent its clients away after 0.5 s. From inside, a partition looks the same as a stall of all other nodes, so no local rule can be right in both.
 The load balancer sees the difference, and now sends its count of ready nodes with each check. `EvictionPolicy` waits two checks for that count, so a partitioned node's
-clients wait 0.5 s longer than before, and 3 s longer without the count. These costs follow from the timers and were not measured.
+clients wait 0.5 s longer than before, and 3 s longer without the count. These costs follow from the timers.
+
+One run behind HAProxy had three nodes, 60 clients, 60 edits/s and a retry delay of 200 ms, at a load average of up to 85. The failed node's slowest confirmation
+took 2,524 and 2,167 ms in two partitions, and 1,458 ms in a pause. It had no violation, and was invalid for a late generator. [The earlier runs](failover.md#the-other-machines-clients)
+had 1,246 to 1,401 ms for a partition, but were not alternated with this one.
 
 Letting the load balancer close an isolated node's connections would need no count, but costs each client its retry delay, which is 5 s by default.
 
