@@ -3,27 +3,43 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.sentinelsync</groupId>
   <artifactId>sentinel-sync</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Replicates a document database into sync storage for offline clients.</description>
   <licenses>
     <license><name>Apache-2.0</name></license>
   </licenses>
 
+  <scm>
+    <connection>scm:git:file://.</connection>
+  </scm>
+
   <modules>
-    <module>core</module>
-    <module>rules</module>
-    <module>source</module>
-    <module>cluster</module>
-    <module>sentinel</module>
-    <module>ingest</module>
-    <module>replicator</module>
-    <module>storage</module>
-    <module>gateway</module>
-    <module>server</module>
-    <module>simulator</module>
-    <module>bench</module>
-    <module>cli</module>
+    <module>lib/core</module>
+    <module>lib/rpc</module>
+    <module>lib/raft</module>
+    <module>lib/rocksdb</module>
+    <module>service/rules</module>
+    <module>service/source</module>
+    <module>service/cluster</module>
+    <module>service/stream</module>
+    <module>service/sentinel</module>
+    <module>service/ingest</module>
+    <module>service/replicator</module>
+    <module>service/storage</module>
+    <module>service/gateway</module>
+    <module>service/control</module>
+    <module>service/admin</module>
+    <module>service/server</module>
+    <module>service/cli</module>
+    <module>tools/simulator</module>
+    <module>tools/local-cluster</module>
+    <module>tools/bench</module>
+    <module>tools/commands</module>
+    <module>testing/simulation</module>
+    <module>testing/compatibility</module>
+    <module>testing/integration</module>
+    <module>testing/architecture</module>
   </modules>
 
   <properties>

@@ -1,9 +1,0 @@
-package io.sentinelsync.cli.fault;
-
-import io.sentinelsync.cli.NodeReleases.Release;
-
-class UpgradeFromLevel1IT extends UpgradeScenarios {
-    UpgradeFromLevel1IT() {
-        super(Release.VERSION_0_1, "UNKNOWN_FORMAT_VERSION");
-    }
-}

@@ -1,9 +1,0 @@
-package io.sentinelsync.cli.fault;
-
-import io.sentinelsync.cli.NodeReleases.Release;
-
-class UpgradeFromLevel2IT extends UpgradeScenarios {
-    UpgradeFromLevel2IT() {
-        super(Release.VERSION_0_2, "FEATURE_LEVEL_UNSUPPORTED");
-    }
-}

@@ -1,8 +1,0 @@
-package io.sentinelsync.cluster.feed;
-
-/** A storage node's subscription. */
-public interface PartitionFeed extends AutoCloseable {
-    /** Ends the subscription. A listener call that has begun can still be running afterwards. */
-    @Override
-    void close();
-}

@@ -1,2 +1,0 @@
-/** Subscriptions to the committed entries of stream logs, for storage nodes and gateways. */
-package io.sentinelsync.cluster.feed;

@@ -1,2 +1,0 @@
-/** RocksDB databases for state that a replicated log can replay. */
-package io.sentinelsync.cluster.rocks;

@@ -1,2 +1,0 @@
-/** Requests and one-way messages between nodes, on one port. */
-package io.sentinelsync.cluster.rpc;

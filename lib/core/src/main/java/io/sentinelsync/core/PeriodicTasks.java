@@ -1,0 +1,44 @@
+package io.sentinelsync.core;
+
+import com.google.common.util.concurrent.RateLimiter;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Schedules repeated tasks. An executor by itself stops repeating a task that throws, and reports nothing. */
+public final class PeriodicTasks {
+    private static final Logger LOG = LoggerFactory.getLogger(PeriodicTasks.class);
+
+    private PeriodicTasks() {}
+
+    /** Repeats {@code task} with {@code delay} between runs, and reports its failures with {@link #guardTask}. */
+    public static ScheduledFuture<?> scheduleTask(
+            ScheduledExecutorService executor, Runnable task, long initialDelay, long delay, TimeUnit unit) {
+        return executor.scheduleWithFixedDelay(guardTask(task), initialDelay, delay, unit);
+    }
+
+    /** Like {@link #scheduleTask}, with {@code period} between the starts of runs. */
+    public static ScheduledFuture<?> scheduleAtFixedRate(
+            ScheduledExecutorService executor, Runnable task, long initialDelay, long period, TimeUnit unit) {
+        return executor.scheduleAtFixedRate(guardTask(task), initialDelay, period, unit);
+    }
+
+    /** Logs an exception. An error goes to the thread's uncaught exception handler, which stops a node. */
+    private static Runnable guardTask(Runnable task) {
+        RateLimiter logLimiter = RateLimiter.create(0.2);
+        return () -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                if (logLimiter.tryAcquire()) {
+                    LOG.error("{}: A periodic task failed and will run again.", CoreError.INTERNAL_ERROR, e);
+                }
+            } catch (Error e) {
+                Thread thread = Thread.currentThread();
+                thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+            }
+        };
+    }
+}

@@ -1,0 +1,39 @@
+package io.sentinelsync.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class PeriodicTasksTest {
+    @Test
+    void repeatsTaskAfterExceptionAndReportsError() throws Exception {
+        var reported = new CompletableFuture<Throwable>();
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                .setUncaughtExceptionHandler((thread, failure) -> reported.complete(failure))
+                .build());
+        var runCount = new AtomicInteger();
+        try {
+            PeriodicTasks.scheduleTask(
+                    executor,
+                    () -> {
+                        if (runCount.incrementAndGet() == 1) {
+                            throw new IllegalStateException("first run");
+                        }
+                        throw new StackOverflowError();
+                    },
+                    0,
+                    1,
+                    TimeUnit.MILLISECONDS);
+
+            assertThat(reported.get(60, TimeUnit.SECONDS)).isInstanceOf(StackOverflowError.class);
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package io.sentinelsync.raft;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.client.impl.ClientProtoUtils;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts an election a fixed time after the leader falls silent, once a pre-vote shows that a majority has lost the leader
+ * too. Ratis's own timer samples once per random timeout, so it needs up to twice as long, and lets two followers split the
+ * vote. It takes over after a second, or after an election has failed. Thread-safe; the monitor is never held during a call to Ratis.
+ */
+final class ElectionTimer {
+    private static final int SILENT_TICKS = 7;
+    /** Followers take turns, in an order that differs between groups so that the new leaders are spread. */
+    private static final int TICKS_PER_TURN = 2;
+
+    private static final int FALLBACK_TICKS = 20;
+    private static final int PRE_VOTE_VALIDITY_TICKS = 4;
+
+    private record Leader(RaftPeerId id, long term) {}
+
+    private final RatisMember member;
+    private final RatisTransport transport;
+    /** Ratis forgets the leader when its own timer expires. */
+    private volatile @Nullable Leader lastLeader;
+
+    private final AtomicInteger silentTicks = new AtomicInteger();
+    private int deferredUntilTick;
+    private int wonUntilTick;
+
+    ElectionTimer(RatisMember member, RatisTransport transport) {
+        this.member = member;
+        this.transport = transport;
+    }
+
+    synchronized void recordLeaderMessage(NodeId leaderId, long term) {
+        Leader known = lastLeader;
+        if (known == null || known.term() != term) {
+            lastLeader = new Leader(RatisPeers.toPeerId(leaderId), term);
+        }
+        silentTicks.set(0);
+        deferredUntilTick = 0;
+        wonUntilTick = 0;
+    }
+
+    /**
+     * Returns whether a pre-vote that Ratis has granted stands. Of two concurrent candidates only one proceeds: one that has
+     * won refuses the other, and otherwise the later turn defers to the earlier.
+     */
+    boolean admitPreVote(RaftPeerId candidate) {
+        Leader leader = lastLeader;
+        List<RaftPeerId> followers = leader == null ? List.of() : listFollowers(leader.id());
+        boolean isEarlier = followers.indexOf(candidate)
+                < followers.indexOf(member.getDivision().getId());
+        synchronized (this) {
+            if (isEarlier) {
+                deferredUntilTick = silentTicks.get() + PRE_VOTE_VALIDITY_TICKS;
+            }
+            return !hasWonPreVote();
+        }
+    }
+
+    /** Returns whether this timer starts the next election. Ratis allows that only with an entry of the current term. */
+    boolean isActive() {
+        Leader leader = lastLeader;
+        return leader != null
+                && silentTicks.get() < FALLBACK_TICKS
+                && leader.term() == member.getDivision().getInfo().getCurrentTerm()
+                && leader.term() == member.getLastEntry().term();
+    }
+
+    /** Counts ticks instead of time, so that a pause of this process is not taken for the leader's silence. */
+    void onTick() {
+        int overdueTicks = silentTicks.incrementAndGet() - SILENT_TICKS;
+        Leader leader = lastLeader;
+        if (overdueTicks < 0 || leader == null || !isActive()) {
+            return;
+        }
+        RaftPeerId self = member.getDivision().getId();
+        List<RaftPeerId> followers = listFollowers(leader.id());
+        if (hasWonPreVote()) {
+            member.getHost().pool().execute(() -> startElection(leader));
+        } else if (followers.contains(self)
+                && !isDeferred()
+                && overdueTicks % (followers.size() * TICKS_PER_TURN) == followers.indexOf(self) * TICKS_PER_TURN) {
+            var missingVotes = new AtomicInteger((followers.size() + 1) / 2);
+            followers.stream()
+                    .filter(id -> !id.equals(self))
+                    .forEach(voter -> member.getHost().pool().execute(() -> {
+                        if (requestPreVote(voter, leader)
+                                && missingVotes.decrementAndGet() == 0
+                                && recordWonPreVote()) {
+                            startElection(leader);
+                        }
+                    }));
+        }
+    }
+
+    private synchronized boolean isDeferred() {
+        return silentTicks.get() < deferredUntilTick;
+    }
+
+    private synchronized boolean hasWonPreVote() {
+        return silentTicks.get() < wonUntilTick;
+    }
+
+    /** Returns false if the leader or an earlier candidate has sent a message meanwhile. */
+    private synchronized boolean recordWonPreVote() {
+        if (silentTicks.get() >= SILENT_TICKS && !isDeferred()) {
+            wonUntilTick = silentTicks.get() + PRE_VOTE_VALIDITY_TICKS;
+        }
+        return hasWonPreVote();
+    }
+
+    private List<RaftPeerId> listFollowers(RaftPeerId leaderId) {
+        return member.getDivision().getRaftConf().getCurrentPeers().stream()
+                .map(RaftPeer::getId)
+                .filter(id -> !id.equals(leaderId))
+                .sorted(Comparator.comparing(
+                        id -> Bytes.fromUtf8(member.getGroup().getGroupId() + "/" + id)
+                                .computeHash()))
+                .toList();
+    }
+
+    private boolean requestPreVote(RaftPeerId voter, Leader leader) {
+        try {
+            RequestVoteReplyProto reply = transport.sendVoteRequest(RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                            member.getDivision().getMemberId(), voter))
+                    .setPreVote(true)
+                    .setCandidateTerm(leader.term())
+                    .setCandidateLastEntry(member.getLastEntry().toTermIndex().toProto())
+                    .build());
+            // Ratis grants a pre-vote whatever its term, so also while the voter campaigns in the next one.
+            return reply.getServerReply().getSuccess() && reply.getTerm() <= leader.term();
+        } catch (IOException | RuntimeException e) {
+            // The voter is unreachable or the log has closed.
+            return false;
+        }
+    }
+
+    /** Ratis refuses the request in a later term, and for the moment in which its own timer has made the member a candidate. */
+    private void startElection(Leader leader) {
+        RaftGroupMemberId self = member.getDivision().getMemberId();
+        try {
+            transport.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                            RaftGroupMemberId.valueOf(leader.id(), self.getGroupId()), self.getPeerId()))
+                    .setLeaderLastEntry(member.getLastEntry().toTermIndex().toProto())
+                    .build());
+        } catch (IOException | RuntimeException e) {
+            // The log is busy or has closed; the next tick retries.
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.sentinelsync.raft;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.sentinelsync.rpc.Rpc;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * What the logs of one node share.
+ *
+ * @param pool runs everything that can block
+ * @param snapshotLimiter limits the bytes per second of all outgoing snapshots
+ * @param segmentBytes the segment size of a log that is opened now
+ * @param acceptsLeadership cleared when the node hands over its groups
+ */
+record HostContext(
+        Member self,
+        Rpc rpc,
+        ClusterAdvisor advisor,
+        Consumer<Throwable> onFatalError,
+        Executor pool,
+        RateLimiter snapshotLimiter,
+        LongSupplier segmentBytes,
+        List<LongUnaryOperator> witnesses,
+        AtomicBoolean acceptsLeadership) {
+
+    long getSeenIndex(long groupId) {
+        return witnesses.stream()
+                .mapToLong(witness -> witness.applyAsLong(groupId))
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,218 @@
+package io.sentinelsync.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.client.impl.ClientProtoUtils;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Passes other members' messages to Ratis and enforces the vote floor. Calls must be serialized: Ratis appends outside
+ * its server lock, so a concurrent vote could be decided on a log that lacks entries about to be acknowledged.
+ */
+final class InboundHandler {
+    private static final int MAX_APPLY_LAG_TO_LEAD = 256;
+
+    private final RatisMember member;
+    private final RaftServer.Division division;
+    private final RatisTransport transport;
+    private CompletableFuture<?> lastDurableReply = completedFuture(null);
+    private long lastLeaderTerm;
+
+    InboundHandler(RatisMember member, RaftServer.Division division, RatisTransport transport) {
+        this.member = member;
+        this.division = division;
+        this.transport = transport;
+    }
+
+    /** Returns whether {@code request} changes the term, the role or the lineage, which waits for the disk. */
+    boolean mayBlock(RaftProtocol.AppendRequest request) {
+        DivisionInfo info = division.getInfo();
+        return !info.isFollower()
+                || info.getLeaderId() == null
+                || info.getCurrentTerm() != request.body().getLeaderTerm()
+                || request.header().lineage()
+                        != member.getGroup().getDirectory().getManifest().lineage();
+    }
+
+    /**
+     * Returns whether {@code request} has data, or would make the leader send the data that this member lacks. Other
+     * requests let a member with a full disk keep its leader, and let that leader commit barriers. Thread-safe.
+     */
+    boolean needsDiskSpace(RaftProtocol.AppendRequest request) {
+        return request.durable()
+                && (request.body().getPreviousLog().getIndex()
+                                > member.getLastEntry().index()
+                        || request.body().getEntriesList().stream()
+                                .anyMatch(entry -> !entry.getStateMachineLogEntry()
+                                        .getLogData()
+                                        .isEmpty()));
+    }
+
+    /**
+     * Returns whether a current leader contradicts an entry that this member has committed, which happens when the
+     * others resumed from old disks while it was away.
+     */
+    boolean hasDiverged(AppendEntriesRequestProto request) {
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
+        if (request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
+            return false;
+        }
+        TermIndexProto previous = request.getPreviousLog();
+        boolean diverged =
+                request.hasPreviousLog() && contradictsCommit(previous.getTerm(), previous.getIndex(), commitIndex);
+        for (LogEntryProto entry : request.getEntriesList()) {
+            diverged |= contradictsCommit(entry.getTerm(), entry.getIndex(), commitIndex);
+        }
+        return diverged;
+    }
+
+    /** Records the end of the log before a leader of an unverified group can replace it. */
+    void updateEvidence(RaftProtocol.AppendRequest request) {
+        long leaderTerm = request.body().getLeaderTerm();
+        if (leaderTerm < division.getInfo().getCurrentTerm()) {
+            return;
+        }
+        if (!request.unverified()) {
+            member.getGroup().getEvidence().clearGaps();
+        } else if (leaderTerm != lastLeaderTerm) {
+            member.getGroup().getEvidence().recordLogEnd(member.getLastEntry(), leaderTerm);
+        }
+        lastLeaderTerm = leaderTerm;
+    }
+
+    CompletableFuture<RaftProtocol.AppendReply> handleAppend(RaftProtocol.AppendRequest request) throws IOException {
+        GroupContext group = member.getGroup();
+        if (request.body().getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+            if (request.header().lineage() != group.getDirectory().getManifest().lineage()) {
+                group.getDirectory().writeLineage(request.header().lineage());
+            }
+            if (division.getInfo().isCandidate()) {
+                transport.cancelCalls();
+            }
+            member.getElectionTimer()
+                    .recordLeaderMessage(
+                            request.header().sender().id(), request.body().getLeaderTerm());
+            group.setUnverified(request.unverified());
+            member.setReplicatedIndex(request.replicatedIndex());
+        }
+        CompletableFuture<AppendEntriesReplyProto> reply =
+                ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request.body());
+        if (request.durable()) {
+            // Ratis acknowledges a resent entry at once, even if its first copy is still queued for the disk.
+            reply = reply.thenCombine(lastDurableReply, (body, earlier) -> body);
+            lastDurableReply = reply.exceptionally(failure -> null);
+        }
+        return reply.thenApply(body -> {
+            if (!member.isRunning()) {
+                throw new ServiceException(RaftError.LOG_CLOSED, "The log of %s has stopped.".formatted(group));
+            }
+            return new RaftProtocol.AppendReply(
+                    canLead(),
+                    member.getHost()
+                            .advisor()
+                            .isReachable(request.header().sender().id()),
+                    body);
+        });
+    }
+
+    RaftProtocol.VoteReply handleVote(RequestVoteRequestProto request) throws IOException {
+        GroupContext group = member.getGroup();
+        var candidateEntry = EntryId.of(TermIndex.valueOf(request.getCandidateLastEntry()));
+        if (candidateEntry.precedes(group.getVoteFloor())) {
+            throw new ServiceException(
+                    RaftError.LOG_RECOVERING,
+                    "The candidate's log ends at %s, before voteFloor=%s."
+                            .formatted(candidateEntry, group.getVoteFloor()));
+        }
+        if (!request.getPreVote()
+                && request.getCandidateTerm() > division.getInfo().getCurrentTerm()) {
+            transport.cancelCalls();
+        }
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+                && !division.getRaftConf().getCurrentPeers().isEmpty()) {
+            activateVoter();
+        }
+        // Ratis would ignore the vote of an empty member, which the floor makes safe, and would close a removed one.
+        RequestVoteReplyProto reply = division.getRaftServer().requestVote(request).toBuilder()
+                .clearLastEntry()
+                .clearShouldShutdown()
+                .build();
+        RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        if (request.getPreVote()
+                && reply.getServerReply().getSuccess()
+                && !member.getElectionTimer().admitPreVote(candidate)) {
+            reply = reply.toBuilder()
+                    .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
+                    .build();
+        }
+        return new RaftProtocol.VoteReply(group.isUnverified(), reply);
+    }
+
+    /** Returns whether this member is a voter that Ratis keeps from campaigning until {@link #activateVoter}. Thread-safe. */
+    boolean isInactiveVoter() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+                && division.getRaftConf().getCurrentPeers().stream()
+                        .anyMatch(peer -> peer.getId().equals(division.getId()));
+    }
+
+    /**
+     * Ends Ratis's STARTING state, in which it neither votes nor campaigns, with an empty heartbeat in the current term.
+     * Only a leader's message ends it otherwise, so a group that lost its leader while adding this member could never
+     * elect another.
+     */
+    void activateVoter() throws IOException {
+        RaftPeerId senderId = Optional.ofNullable(division.getInfo().getLeaderId())
+                .or(() -> division.getRaftConf().getAllPeers().stream()
+                        .map(RaftPeer::getId)
+                        .filter(id -> !id.equals(division.getId()))
+                        .findFirst())
+                .orElse(division.getId());
+        division.getRaftServer()
+                .appendEntries(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                                RaftGroupMemberId.valueOf(
+                                        senderId, division.getMemberId().getGroupId()),
+                                division.getId()))
+                        .setLeaderTerm(division.getInfo().getCurrentTerm())
+                        .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                        .build());
+    }
+
+    private boolean canLead() {
+        return member.getHost().acceptsLeadership().get()
+                && division.getRaftLog().getLastCommittedIndex()
+                                - member.getAdapter().getAppliedIndex()
+                        < MAX_APPLY_LAG_TO_LEAD
+                && member.getGroup().getStateMachine().canLead();
+    }
+
+    private boolean contradictsCommit(long term, long index, long commitIndex) {
+        if (index > commitIndex) {
+            return false;
+        }
+        EntryId local = member.findEntryId(index);
+        if (local != null) {
+            return local.term() != term;
+        }
+        EntryId committed = member.findEntryId(commitIndex);
+        return committed != null && term > committed.term();
+    }
+}

@@ -1,0 +1,265 @@
+package io.sentinelsync.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoalescedRead;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
+
+/** Submits entries, barriers, membership changes and transfers to the local Ratis leader. Thread-safe. */
+final class LeaderOperations {
+    private static final long TRANSFER_TIMEOUT_MILLIS = 600;
+
+    private final RatisMember member;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong callSequence = new AtomicLong();
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private final AtomicInteger pendingCount = new AtomicInteger();
+    private final AtomicBoolean transferring = new AtomicBoolean();
+    private final CoalescedRead<Long> barriers = new CoalescedRead<>(this::appendBarrier);
+
+    LeaderOperations(RatisMember member, RaftServer.Division division) {
+        this.member = member;
+        this.division = division;
+    }
+
+    CompletableFuture<Bytes> appendEntry(Bytes entry) {
+        if (!member.getAdapter().isLeading()) {
+            // A member that is changing its term holds the lock below while it waits for the disk.
+            return failedFuture(createNotLeaderError(null));
+        }
+        int length = entry.length();
+        CompletableFuture<RaftClientReply> reply;
+        // Ratis's server lock keeps the fragments consecutive and the term unchanged since the leadership check.
+        synchronized (division) {
+            if (!member.getAdapter().isLeading()) {
+                return failedFuture(createNotLeaderError(null));
+            }
+            if (length > ReplicatedLog.MAX_ENTRY_BYTES
+                    || pendingBytes.get() + length > ReplicatedLog.MAX_PENDING_BYTES
+                    || pendingCount.get() >= ReplicatedLog.MAX_PENDING_ENTRIES) {
+                return failedFuture(new ServiceException(
+                        RaftError.LOG_LIMIT_EXCEEDED,
+                        "Refused entryBytes=%d with pendingEntries=%d and pendingBytes=%d in %s."
+                                .formatted(length, pendingCount.get(), pendingBytes.get(), member.getGroup())));
+            }
+            pendingBytes.addAndGet(length);
+            pendingCount.incrementAndGet();
+            List<ByteString> fragments = Fragments.splitEntry(entry);
+            long lastIndex = division.getRaftLog().getNextIndex() + fragments.size() - 1;
+            int submittedCount = 0;
+            do {
+                ByteString fragment = fragments.get(submittedCount++);
+                reply = submitRecord(fragment, submittedCount == fragments.size() ? submittedCount : 0);
+                // Nothing commits while the lock is held, so a completed reply is a refusal.
+            } while (submittedCount < fragments.size() && !reply.isDone());
+            if (division.getRaftLog().getNextIndex() > lastIndex) {
+                member.getQuorumTracker()
+                        .addEntry(new EntryId(division.getInfo().getCurrentTerm(), lastIndex), entry);
+            }
+        }
+        return extractResult(reply.whenComplete((value, failure) -> {
+            pendingBytes.addAndGet(-length);
+            pendingCount.decrementAndGet();
+        }));
+    }
+
+    /** Commits a record, because Ratis's own linearizable read can skip the quorum check on a deposed leader. */
+    CompletableFuture<Long> commitBarrier() {
+        return barriers.readValue();
+    }
+
+    CompletableFuture<Void> setMembers(List<Member> target) {
+        return runBlocking(RaftError.MEMBERSHIP_CHANGE_FAILED, () -> {
+            if (!target.contains(member.getHost().self())) {
+                throw new IOException("the leader cannot remove itself; transfer leadership first");
+            }
+            // A newly elected Ratis leader leaves a joint configuration without committing it first. That is safe only
+            // if
+            // every old majority intersects every new one, so each step changes one voter.
+            Set<Member> voters = new LinkedHashSet<>(
+                    RatisPeers.toMembers(division.getRaftConf().getCurrentPeers()));
+            for (Member added : target) {
+                if (voters.add(added)) {
+                    commitConfiguration(voters);
+                }
+            }
+            for (Member removed : listFollowersBySilence()) {
+                if (!target.contains(removed) && voters.remove(removed)) {
+                    commitConfiguration(voters);
+                }
+            }
+            commitConfiguration(target);
+        });
+    }
+
+    CompletableFuture<Void> transferLeadership(NodeId target) {
+        StateMachineAdapter adapter = member.getAdapter();
+        if (!adapter.isLeading()) {
+            return failedFuture(createNotLeaderError(null));
+        }
+        if (target.equals(member.getHost().self().id())) {
+            return completedFuture(null);
+        }
+        return runBlocking(RaftError.LEADERSHIP_TRANSFER_FAILED, () -> {
+            if (member.getAppenders().stream()
+                    .noneMatch(appender -> appender.getMember().id().equals(target) && appender.canTakeOver())) {
+                throw new IOException("target=%s is unreachable, behind or declines to lead".formatted(target));
+            }
+            if (!transferring.compareAndSet(false, true)) {
+                throw new IOException("another transfer is in progress");
+            }
+            adapter.setSuspended(true);
+            // On another thread, because an apply that waits for a slow disk must not delay the transfer.
+            CompletableFuture<Void> announced = CompletableFuture.runAsync(
+                    adapter::announceLeadership, member.getHost().pool());
+            try {
+                checkReply(division.getRaftServer()
+                        .transferLeadership(createTransferRequest(RatisPeers.toPeerId(target))));
+            } finally {
+                // If this member still leads, its entries in flight must be applied before onLeaderReady.
+                CompletableFuture.allOf(announced, submitRecord(ByteString.EMPTY, 0))
+                        .whenCompleteAsync(
+                                (ignored, failure) -> {
+                                    adapter.setSuspended(false);
+                                    transferring.set(false);
+                                    adapter.announceLeadership();
+                                },
+                                member.getHost().pool());
+            }
+        });
+    }
+
+    /** Transfers leadership to the most advanced follower that can take it, if there is one. */
+    CompletableFuture<Void> handOverLeadership() {
+        return member.getAppenders().stream()
+                .filter(PipelinedAppender::canTakeOver)
+                .max(Comparator.comparing(PipelinedAppender::isStable).thenComparing(PipelinedAppender::getMatchIndex))
+                .map(appender -> transferLeadership(appender.getMember().id()))
+                .orElseGet(() -> completedFuture(null));
+    }
+
+    CompletableFuture<Void> stepDown() {
+        return runBlocking(
+                RaftError.LEADERSHIP_TRANSFER_FAILED,
+                () -> checkReply(division.getRaftServer().transferLeadership(createTransferRequest(null))));
+    }
+
+    private CompletableFuture<Long> appendBarrier() {
+        if (!member.getAdapter().isLeading()) {
+            return failedFuture(createNotLeaderError(null));
+        }
+        return extractResult(submitRecord(ByteString.EMPTY, 0))
+                .thenApply(result -> member.getAdapter().getAppliedIndex());
+    }
+
+    /** Calls the division directly; RaftServer would hand the request to another thread and wait for it. */
+    private CompletableFuture<RaftClientReply> submitRecord(ByteString data, int fragmentCount) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(division.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setCallId(Fragments.encodeCallId(callSequence.incrementAndGet(), fragmentCount))
+                .setMessage(() -> data)
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        try {
+            return ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+        } catch (IOException | RuntimeException e) {
+            return failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<Bytes> extractResult(CompletableFuture<RaftClientReply> pendingReply) {
+        var extracted = new CompletableFuture<Bytes>();
+        pendingReply.whenComplete((reply, failure) -> {
+            if (reply != null && reply.isSuccess() && reply.getMessage() instanceof StateMachineAdapter.Result result) {
+                extracted.complete(result.value());
+            } else {
+                // Ratis fails requests under its server lock; a callback that takes the caller's lock there could
+                // deadlock.
+                Throwable cause = reply == null ? failure : reply.getException();
+                member.getHost().pool().execute(() -> extracted.completeExceptionally(createNotLeaderError(cause)));
+            }
+        });
+        return extracted;
+    }
+
+    /** Returns the longest silent first, so that removing followers in this order keeps a quorum. */
+    private List<Member> listFollowersBySilence() {
+        return member.getAppenders().stream()
+                .map(appender -> Map.entry(appender.getMember(), appender.getSilenceNanos()))
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private void commitConfiguration(Collection<Member> voters) throws IOException {
+        checkReply(division.getRaftServer()
+                .setConfiguration(new SetConfigurationRequest(
+                        clientId,
+                        division.getId(),
+                        division.getMemberId().getGroupId(),
+                        callSequence.incrementAndGet(),
+                        RatisPeers.toPeers(voters))));
+    }
+
+    private TransferLeadershipRequest createTransferRequest(@Nullable RaftPeerId target) {
+        return new TransferLeadershipRequest(
+                clientId,
+                division.getId(),
+                division.getMemberId().getGroupId(),
+                callSequence.incrementAndGet(),
+                target,
+                TRANSFER_TIMEOUT_MILLIS);
+    }
+
+    private static void checkReply(RaftClientReply reply) throws IOException {
+        if (!reply.isSuccess()) {
+            throw new IOException(reply.getException());
+        }
+    }
+
+    private CompletableFuture<Void> runBlocking(RaftError code, CheckedRunnable<IOException> operation) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        operation.run();
+                    } catch (IOException e) {
+                        throw new ServiceException(
+                                code, "%s in %s: %s".formatted(code, member.getGroup(), e.getMessage()), e);
+                    }
+                },
+                member.getHost().pool());
+    }
+
+    private ServiceException createNotLeaderError(@Nullable Throwable cause) {
+        return new ServiceException(
+                RaftError.NOT_LEADER, "The member of %s is not the leader.".formatted(member.getGroup()), cause);
+    }
+}

@@ -1,0 +1,111 @@
+package io.sentinelsync.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.RaftServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The periodic work of a running member: heartbeats, leader health, state flushes and purging. */
+final class LogMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
+    private static final long QUORUM_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** The log that is kept for an absent member, so that a restart does not cost it a snapshot. */
+    private static final long MAX_RETAINED_BYTES = 512L << 20;
+
+    private final LeaderWatchdog watchdog = new LeaderWatchdog();
+    private volatile long logBytes;
+
+    long getLogBytes() {
+        return logBytes;
+    }
+
+    /** Does not block. Called from the host's timer thread only. */
+    void superviseLeadership(RatisMember member) {
+        RaftServer.Division division = member.getDivision();
+        if (!division.getInfo().isLeader()) {
+            watchdog.clearSamples();
+            member.getElectionTimer().onTick();
+            return;
+        }
+        long flushIndex = division.getRaftLog().getFlushIndex();
+        long lowestIndex = flushIndex;
+        long slowestFollowerIndex = Long.MAX_VALUE;
+        boolean hasFastFollower = false;
+        int voterCount = 1;
+        int responsiveCount = 1;
+        boolean reachable = false;
+        for (PipelinedAppender appender : member.getAppenders()) {
+            appender.onTick();
+            boolean isJoining = appender.isJoining();
+            lowestIndex = Math.min(lowestIndex, appender.getMatchIndex());
+            if (division.getRaftConf().getPeer(appender.getFollowerId()) != null) {
+
+                voterCount++;
+                if (appender.getSilenceNanos() < QUORUM_SILENCE_NANOS) {
+                    responsiveCount++;
+                    slowestFollowerIndex = Math.min(slowestFollowerIndex, appender.getMatchIndex());
+                    hasFastFollower |= appender.isSyncFast();
+                    reachable |= appender.reachesLeader();
+                }
+            } else if (!isJoining && appender.isRunning() && member.getAdapter().isLeading()) {
+                // Elected in a joint configuration, Ratis keeps the removed voter's appender and cannot add it again.
+                LOG.info("The leader of {} steps down after completing a membership change", member.getGroup());
+                member.getLeaderOperations().stepDown();
+                return;
+            }
+        }
+        member.setReplicatedIndex(lowestIndex);
+        // When load saturates every disk, the leader is behind by chance and no follower would do better.
+        long followerIndex = hasFastFollower ? slowestFollowerIndex : -1;
+        watchdog.setBulkLoading(member.getGroup().getStateMachine().isBulkLoading());
+        switch (watchdog.recordSample(
+                2 * responsiveCount > voterCount, reachable || voterCount == 1, flushIndex, followerIndex)) {
+            case NONE -> {}
+            case STEP_DOWN -> {
+                LOG.warn(
+                        "The leader of {} steps down: {} of {} voters respond",
+                        member.getGroup(),
+                        responsiveCount,
+                        voterCount);
+                // Its vote requests would reset the followers' election timers.
+                member.deferCampaign(Duration.ofSeconds(1));
+                member.getLeaderOperations().stepDown();
+            }
+            case HAND_OVER -> {
+                LOG.warn(
+                        "The leader of {} hands over: {}",
+                        member.getGroup(),
+                        reachable ? "its disk is slower than its followers'" : "no follower's node can call it");
+                member.getLeaderOperations().handOverLeadership();
+            }
+        }
+    }
+
+    /** Flushes the state machine and deletes the segments that neither it nor another member needs. Blocks. */
+    void purgeLog(RatisMember member) throws IOException {
+        long releasedIndex = member.getAdapter().flushState();
+        long retainedIndex = member.getReplicatedIndex();
+        long shareBytes = member.getGroup().getStateMachine().getLogShareBytes();
+        long byteCount = 0;
+        for (Map.Entry<Long, Path> segment :
+                member.getGroup().getDirectory().listSegments().descendingMap().entrySet()) {
+            byteCount += segment.getValue().toFile().length();
+            if (byteCount > Math.min(MAX_RETAINED_BYTES, shareBytes)) {
+                retainedIndex = Math.max(retainedIndex, segment.getKey());
+            }
+        }
+        logBytes = byteCount;
+        for (PipelinedAppender appender : member.getAppenders()) {
+            if (appender.holdsPurge() && byteCount <= shareBytes) {
+                retainedIndex = Math.min(retainedIndex, appender.getMatchIndex());
+            }
+        }
+        // The entry at the boundary stays: a restart or a follower's next request needs its term.
+        member.getDivision().getRaftLog().purge(Math.min(releasedIndex, retainedIndex) - 1);
+    }
+}

@@ -1,0 +1,178 @@
+package io.sentinelsync.raft;
+
+import io.sentinelsync.core.Directories;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts and stops a group's Ratis server. The server runs only after the {@link RestartRule} allows it, so a recovering
+ * member cannot vote or acknowledge. A snapshot is installed, and a diverged log discarded, with the server stopped.
+ *
+ * <p>Methods that change the state must be serialized; the getters are thread-safe.
+ */
+final class MemberLifecycle {
+
+    private final GroupContext group;
+    private final LogDirectory directory;
+    private final Member self;
+    private final List<Member> expectedVoters;
+    private final boolean founding;
+    private volatile LogInspector.Summary summary;
+    private volatile @Nullable RatisMember member;
+    private long stateIndex;
+
+    MemberLifecycle(GroupContext group, List<Member> expectedVoters, boolean founding) throws IOException {
+        this.group = group;
+        this.expectedVoters = List.copyOf(expectedVoters);
+        this.founding = founding;
+        directory = group.getDirectory();
+        self = group.getHost().self();
+        Directories.deleteIfExists(directory.getTemporaryDirectory());
+        Files.createDirectories(directory.getTemporaryDirectory());
+        group.getEvidence().loadGaps();
+        stateIndex = Math.max(0, group.getStateMachine().getDurableIndex());
+        inspectLog();
+    }
+
+    @Nullable
+    RatisMember getMember() {
+        return member;
+    }
+
+    /** Returns the content of the directory when the server last stopped or, before that, when the log opened. */
+    LogInspector.Summary getSummary() {
+        return summary;
+    }
+
+    /** Returns the lineage, or 0 while the member may still adopt that of a leader. */
+    long getFixedLineage() {
+        RatisMember running = member;
+        boolean fixed = summary.hasData()
+                || (running != null && running.getDivision().getRaftLog().getLastCommittedIndex() >= 0);
+        return fixed ? directory.getManifest().lineage() : 0;
+    }
+
+    MemberReport createReport(boolean barrierCommitted) {
+        RatisMember running = member;
+        LogInspector.Summary disk = summary;
+        if (running == null) {
+
+            List<Member> voters = disk.isEmpty() ? expectedVoters : disk.voters();
+            return new MemberReport(
+                    self.id(),
+                    false,
+                    isIntact(disk.lastEntry()),
+                    founding,
+                    getFixedLineage(),
+                    disk.term(),
+                    disk.lastEntry(),
+                    disk.appliedEntry().index(),
+                    voters,
+                    false);
+        }
+        RaftServer.Division division = running.getDivision();
+        var report = new MemberReport(
+                self.id(),
+                running.isCaughtUp(),
+                running.isCaughtUp() || isIntact(running.getLastEntry()),
+                founding,
+                getFixedLineage(),
+                division.getInfo().getCurrentTerm(),
+                running.getLastEntry(),
+                division.getRaftLog().getLastCommittedIndex(),
+                RatisPeers.toMembers(division.getRaftConf().getAllPeers()),
+                barrierCommitted);
+        if (running.isElectedBelowFloor()) {
+            throw new ServiceException(RaftError.LOG_RECOVERING, "The log of %s is being discarded.".formatted(group));
+        }
+        return report;
+    }
+
+    void startRecovered(RestartRule.Decision decision) throws IOException {
+        MemberReport best = decision.best();
+
+        boolean unverified = decision.verdict() == RestartRule.Verdict.RESUME_UNVERIFIED;
+        long termGap = unverified && best.voters().contains(self)
+                ? TermGaps.MIN_GAP + ThreadLocalRandom.current().nextInt(TermGaps.MIN_GAP)
+                : 0;
+        if (summary.isEmpty()) {
+            directory.discardLog();
+            long lineage = best.lineage() != 0
+                    ? best.lineage()
+                    : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+            directory.writeManifest(new LogDirectory.Manifest(lineage, best.lastEntry(), EntryId.NONE, 0));
+        }
+        directory.writeTerm(decision.term() + termGap, self.id());
+        group.setVoteFloor(best.lastEntry());
+        group.setUnverified(unverified);
+        boolean isFounding = decision.verdict() == RestartRule.Verdict.FOUND;
+        boolean votesWhileEmpty = summary.isEmpty()
+                && best.voters().contains(self)
+                && (isFounding || best.voters().size() > 1);
+        startServer(
+                votesWhileEmpty ? best.voters() : List.of(),
+                best.voters().indexOf(self) == 0 && (isFounding || best.voters().size() == 1));
+    }
+
+    /** Restarts a server that closed itself because it replayed a configuration that lacks this member. */
+    void restartServer() throws IOException {
+        stopServer();
+        inspectLog();
+        startServer(List.of(), false);
+    }
+
+    /** A crash before the manifest is written leaves an empty member. */
+    void installSnapshot(RaftProtocol.InstallRequest request, Path files) throws IOException {
+        stopServer();
+        directory.discardLog();
+        group.getStateMachine().installSnapshot(files);
+        stateIndex = group.getStateMachine().getDurableIndex();
+        directory.writeTerm(request.leaderTerm(), self.id());
+        directory.writeConfiguration(request.configuration());
+        directory.writeManifest(new LogDirectory.Manifest(
+                request.header().lineage(), group.getVoteFloor(), request.lastEntry(), stateIndex));
+        restartServer();
+    }
+
+    /** Makes this an empty member, which must pass the restart rule again. */
+    void discardLog() throws IOException {
+        stopServer();
+        directory.discardLog();
+        inspectLog();
+    }
+
+    void stopServer() throws IOException {
+        RatisMember running = member;
+        member = null;
+        if (running != null) {
+            stateIndex = running.stopServer();
+        }
+    }
+
+    private boolean isIntact(EntryId lastEntry) {
+        return !lastEntry.equals(EntryId.NONE)
+                && !lastEntry.precedes(directory.getManifest().catchUpTarget());
+    }
+
+    private void inspectLog() throws IOException {
+        summary = LogInspector.inspectLog(directory, group.getStateMachine(), stateIndex, expectedVoters.size() > 1);
+        if (summary.appliedEntry().equals(EntryId.NONE)) {
+            stateIndex = 0;
+        }
+    }
+
+    private void startServer(List<Member> initialVoters, boolean campaignsFirst) throws IOException {
+        var started = new RatisMember(group, initialVoters, summary.appliedEntry(), stateIndex, campaignsFirst);
+        // The adapter's monitor delays onLeaderReady until the log can reach the server.
+        synchronized (started.getAdapter()) {
+            started.startServer();
+            member = started;
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.sentinelsync.raft;
+
+import io.sentinelsync.core.NodeId;
+import java.util.List;
+
+/**
+ * The state of a member's log, as reported to a restarting member.
+ *
+ * @param recovered it has passed the restart rule in this process and caught up, so its disk is not old
+ * @param intact its log is not empty and, if it once started empty, it has caught up since
+ * @param founding it may found the group
+ * @param lineage the random number of the group's founding; 0 while the log has no committed entry
+ * @param voters the latest configuration, both halves of a joint one included
+ * @param barrierCommitted it leads, and committed an entry that it appended after the request arrived
+ */
+record MemberReport(
+        NodeId id,
+        boolean recovered,
+        boolean intact,
+        boolean founding,
+        long lineage,
+        long term,
+        EntryId lastEntry,
+        long commitIndex,
+        List<Member> voters,
+        boolean barrierCommitted) {}

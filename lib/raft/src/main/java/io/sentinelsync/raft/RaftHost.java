@@ -1,0 +1,60 @@
+package io.sentinelsync.raft;
+
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.rpc.Rpc;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/** The Raft groups of one node. Thread-safe. Opening, deleting and closing block on the disk, never on other nodes. */
+public interface RaftHost extends AutoCloseable {
+    /**
+     * Starts a host that stores its logs under {@code directory}. {@code onFatalError} is called when a disk or a state
+     * machine fails, and must stop the node without blocking.
+     */
+    static RaftHost start(NodeId nodeId, Path directory, Rpc rpc, Consumer<Throwable> onFatalError) {
+        return start(nodeId, directory, rpc, ClusterAdvisor.NONE, onFatalError);
+    }
+
+    static RaftHost start(
+            NodeId nodeId, Path directory, Rpc rpc, ClusterAdvisor advisor, Consumer<Throwable> onFatalError) {
+        return new RatisHost(nodeId, directory, rpc, advisor, onFatalError);
+    }
+
+    /**
+     * Opens this node's member of a group. The restart rule (I9) is applied inside: the disk may be empty, old or torn.
+     *
+     * @param groupId a stream's group uses {@code StreamId.value()}; 0 is the metadata group
+     * @param members the initial voters if {@code founding}, identical on every founder; otherwise the current members
+     * @param founding whether this node is an initial voter. It is safe to pass true at every start: the group is
+     *     founded only if the other founders are empty too. With false, the member waits for the leader to add it.
+     */
+    ReplicatedLog openLog(long groupId, List<Member> members, boolean founding, LogStateMachine stateMachine);
+
+    /** Closes the log if it is open and deletes its files. */
+    void deleteLog(long groupId);
+
+    Optional<ReplicatedLog> findLog(long groupId);
+
+    /** Returns the groups that have files on this node, open or not. */
+    Set<Long> listStoredGroups();
+
+    /**
+     * Registers a non-blocking function from a group ID to the highest committed index that this node has seen outside
+     * Raft, or 0. A bare majority does not resume while a reachable node has seen more than its logs hold.
+     */
+    void addWitness(LongUnaryOperator seenIndexByGroup);
+
+    /** Returns the longest time for which a log has had an entry unsynced, as seen by earlier calls. Call it from one thread. */
+    long sampleSyncDelayNanos();
+
+    /** Prepares a stop: hands over every group that has a suitable follower and declines later transfers. Never fails. */
+    CompletableFuture<Void> handOverLeadership();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,189 @@
+package io.sentinelsync.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.MemoryBudget;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rpc.Rpc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Routes Raft messages to a node's logs and gives them one timer and one thread pool. */
+final class RatisHost implements RaftHost {
+    private static final long TICK_MILLIS = 50;
+    private static final double SNAPSHOT_BYTES_PER_SECOND = 100e6;
+
+    private final Path directory;
+    private final HostContext context;
+    private final Map<Long, RatisLog> logs = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("raft-timer"));
+
+    RatisHost(NodeId nodeId, Path directory, Rpc rpc, ClusterAdvisor advisor, Consumer<Throwable> onFatalError) {
+        this.directory = directory;
+        // Never shut down, so that late callbacks can still run; idle threads end by themselves.
+        var pool = new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                10,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                DaemonThreads.createFactory("raft-%d"));
+        context = new HostContext(
+                new Member(nodeId, rpc.getAddress()),
+                rpc,
+                advisor,
+                onFatalError,
+                pool,
+                RateLimiter.create(SNAPSHOT_BYTES_PER_SECOND),
+                () -> RatisSettings.computeSegmentBytes(MemoryBudget.getHeapBytes(), logs.size()),
+                new CopyOnWriteArrayList<>(),
+                new AtomicBoolean(true));
+        for (var method : List.of(RaftProtocol.HEARTBEAT, RaftProtocol.APPEND, RaftProtocol.APPEND_BULK)) {
+            rpc.register(method, request -> getLog(request.header()).handleAppend(request));
+        }
+        rpc.register(RaftProtocol.VOTE, request -> getLog(request.header()).handleVote(request));
+        rpc.register(
+                RaftProtocol.START_ELECTION, request -> getLog(request.header()).handleElection(request));
+        rpc.register(
+                RaftProtocol.WRITE_CHUNK, request -> getLog(request.header()).handleChunk(request));
+        rpc.register(
+                RaftProtocol.INSTALL_SNAPSHOT,
+                request -> getLog(request.header()).handleInstall(request));
+        rpc.register(RaftProtocol.PROBE, this::handleProbe);
+        PeriodicTasks.scheduleTask(
+                timer, () -> listOpenLogs().forEach(RatisLog::onTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public synchronized ReplicatedLog openLog(
+            long groupId, List<Member> members, boolean founding, LogStateMachine stateMachine) {
+        checkState(!timer.isShutdown(), "The host is closed");
+        checkState(findLog(groupId).isEmpty(), "groupId=%s is already open", groupId);
+        checkArgument(
+                !founding || members.contains(context.self()),
+                "The founders %s lack this node, %s",
+                members,
+                context.self());
+        var group = new GroupContext(context, groupId, new LogDirectory(directory, groupId), stateMachine);
+        try {
+            var log = new RatisLog(group, members, founding);
+            logs.put(groupId, log);
+            return log;
+        } catch (IOException e) {
+            throw group.createFailure(e);
+        }
+    }
+
+    @Override
+    public synchronized void deleteLog(long groupId) {
+        RatisLog log = logs.remove(groupId);
+        if (log != null) {
+            log.close();
+        }
+        var groupDirectory = new LogDirectory(directory, groupId);
+        try {
+            groupDirectory.deleteFiles();
+        } catch (IOException e) {
+            throw new ServiceException(RaftError.LOG_FAILED, "Cannot delete %s: %s".formatted(groupDirectory, e), e);
+        }
+    }
+
+    @Override
+    public Optional<ReplicatedLog> findLog(long groupId) {
+        return Optional.ofNullable(findOpenLog(groupId));
+    }
+
+    @Override
+    public Set<Long> listStoredGroups() {
+        String[] names = directory.toFile().list((parent, name) -> name.matches("[0-9a-f]{1,16}"));
+        return names == null
+                ? Set.of()
+                : Arrays.stream(names)
+                        .map(name -> Long.parseUnsignedLong(name, 16))
+                        .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void addWitness(LongUnaryOperator seenIndexByGroup) {
+        context.witnesses().add(seenIndexByGroup);
+    }
+
+    @Override
+    public long sampleSyncDelayNanos() {
+        return listOpenLogs().mapToLong(RatisLog::sampleSyncDelayNanos).max().orElse(0);
+    }
+
+    @Override
+    public CompletableFuture<Void> handOverLeadership() {
+        context.acceptsLeadership().set(false);
+        return CompletableFuture.allOf(listOpenLogs()
+                .filter(RatisLog::isLeader)
+                .map(log -> log.handOverLeadership().exceptionally(failure -> null))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public synchronized void close() {
+        timer.shutdown();
+        logs.values().stream()
+                .map(log -> CompletableFuture.runAsync(log::close, context.pool()))
+                .toList()
+                .forEach(CompletableFuture::join);
+        logs.clear();
+    }
+
+    private CompletableFuture<RaftProtocol.ProbeReply> handleProbe(RaftProtocol.ProbeRequest request) {
+        RatisLog log = findOpenLog(request.groupId());
+        long seenIndex = context.getSeenIndex(request.groupId());
+        return log == null
+                ? completedFuture(new RaftProtocol.ProbeReply(null, seenIndex, null))
+                : log.handleProbe(request)
+                        .thenApply(report -> new RaftProtocol.ProbeReply(report, seenIndex, log.getTermGaps()));
+    }
+
+    private Stream<RatisLog> listOpenLogs() {
+        return logs.values().stream().filter(log -> !log.isClosed());
+    }
+
+    private @Nullable RatisLog findOpenLog(long groupId) {
+        RatisLog log = logs.get(groupId);
+        return log == null || log.isClosed() ? null : log;
+    }
+
+    private RatisLog getLog(RaftProtocol.Header header) {
+        RatisLog log = findOpenLog(header.groupId());
+        if (log == null) {
+            throw new ServiceException(
+                    RaftError.LOG_CLOSED,
+                    "group=%x is not open on nodeId=%s."
+                            .formatted(header.groupId(), context.self().id()));
+        }
+        return log;
+    }
+}

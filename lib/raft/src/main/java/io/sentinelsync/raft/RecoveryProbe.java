@@ -1,0 +1,79 @@
+package io.sentinelsync.raft;
+
+import io.sentinelsync.core.NodeId;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Collects the inputs of the {@link RestartRule} for one start of one member. Not thread-safe. */
+final class RecoveryProbe {
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(800);
+    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    private final HostContext host;
+    private final long groupId;
+    private final MemberReport local;
+    private final Set<Member> contacts;
+    private Set<NodeId> respondents = Set.of();
+    private long respondentsChangedNanos = System.nanoTime();
+    private long highestCommitIndex;
+
+    /** {@code contacts} is a concurrent set of every node that is known to belong to the group. */
+    RecoveryProbe(HostContext host, long groupId, MemberReport local, Set<Member> contacts) {
+        this.host = host;
+        this.groupId = groupId;
+        this.local = local;
+        this.contacts = contacts;
+        contacts.addAll(local.voters());
+    }
+
+    /** Blocks for one round of calls. {@code requestBarrier} must be false once this member acknowledges entries. */
+    RestartRule.Decision compareLogs(boolean requestBarrier) {
+        boolean graceElapsed = System.nanoTime() - respondentsChangedNanos > GRACE_NANOS;
+        Set<Member> targets = new HashSet<>(contacts);
+        if (graceElapsed) {
+            targets.addAll(host.advisor().listWitnesses());
+        }
+        var request = new RaftProtocol.ProbeRequest(groupId, host.self(), requestBarrier);
+        List<CompletableFuture<RaftProtocol.ProbeReply>> calls = targets.stream()
+                .filter(target -> !target.id().equals(local.id()))
+                .map(target -> host.rpc()
+                        .call(target.address(), RaftProtocol.PROBE, request, PROBE_TIMEOUT)
+                        .exceptionally(failure -> new RaftProtocol.ProbeReply(null, 0, null)))
+                .toList();
+        Map<NodeId, MemberReport> reports = new TreeMap<>();
+        long witnessedIndex = host.getSeenIndex(groupId);
+        for (CompletableFuture<RaftProtocol.ProbeReply> call : calls) {
+            RaftProtocol.ProbeReply reply = call.join();
+            MemberReport report = reply.report();
+            if (report != null
+                    && local.lineage() != 0
+                    && report.lineage() != 0
+                    && report.lineage() != local.lineage()) {
+                // It belongs to a separately founded group, whose indexes mean nothing here.
+                continue;
+            }
+            witnessedIndex = Math.max(witnessedIndex, reply.seenIndex());
+            if (report != null && !report.id().equals(local.id())) {
+                reports.put(report.id(), report);
+                contacts.addAll(report.voters());
+                highestCommitIndex = Math.max(highestCommitIndex, report.commitIndex());
+            }
+        }
+        if (!respondents.containsAll(reports.keySet())) {
+            respondentsChangedNanos = System.nanoTime();
+            graceElapsed = false;
+        }
+        respondents = reports.keySet();
+        var evidence = new RestartRule.Evidence(
+                Math.max(witnessedIndex, highestCommitIndex),
+                graceElapsed,
+                host.advisor().isNewGroup(groupId));
+        return RestartRule.decideRestart(local, reports.values(), evidence);
+    }
+}

@@ -1,0 +1,90 @@
+package io.sentinelsync.raft;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One member's view of a Raft group. Thread-safe. Futures fail with a {@link RaftError}; callbacks must not block. */
+public interface ReplicatedLog extends AutoCloseable {
+    int MAX_ENTRY_BYTES = 32 << 20;
+    int MAX_PENDING_ENTRIES = 4096;
+    int MAX_PENDING_BYTES = 256 << 20;
+
+    /**
+     * Appends {@code entry} on the leader without blocking and completes with the result of its apply. Entries are
+     * pipelined and logged in call order. After NOT_LEADER the entry may or may not commit.
+     */
+    CompletableFuture<Bytes> append(Bytes entry);
+
+    /**
+     * Commits an entry that is appended after this call, shared between concurrent callers, and completes with the
+     * applied index. Local state then includes everything committed before the call. Leader only.
+     */
+    CompletableFuture<Long> commitBarrier();
+
+    /**
+     * Reads the committed entry at {@code index}, which can block on the disk. Returns null for Raft's own entries.
+     *
+     * @throws ServiceException LOG_PURGED if {@code index} is below {@link #getFirstIndex}
+     */
+    @Nullable
+    Bytes readEntry(long index) throws ServiceException;
+
+    /** Returns the lowest index that {@link #readEntry} accepts; at most 1 if nothing was purged. */
+    long getFirstIndex();
+
+    /** Returns the index of the last applied entry, including Raft's own entries. */
+    long getAppliedIndex();
+
+    /** Returns true between {@code onLeaderReady} and {@code onLeadershipLost}. A hint, not a lease. */
+    boolean isLeader();
+
+    Optional<Member> getLeader();
+
+    /** Returns the voters of the latest local configuration; empty while this member has not joined. */
+    List<Member> getMembers();
+
+    /** Changes the voters. New members must have opened the log; they catch up before they count. Leader only. */
+    CompletableFuture<Void> setMembers(List<Member> members);
+
+    /** Calls {@code onLeadershipLost} when the transfer starts, and {@code onLeaderReady} again if it then fails. */
+    CompletableFuture<Void> transferLeadership(NodeId target);
+
+    /** Transfers leadership to the most suitable follower; does nothing if none can take it. */
+    CompletableFuture<Void> handOverLeadership();
+
+    /** Returns true on the leader if {@code follower} has been caught up, fast and able to lead for some seconds. */
+    boolean isFollowerStable(NodeId follower);
+
+    /** Returns true if every member is empty and none may found the group, so that it cannot start. */
+    boolean isLost();
+
+    /** Returns whether this member has every entry that the group had when the member started. */
+    boolean isCaughtUp();
+
+    /** Returns the size of the log's files, as of the last few seconds. */
+    long getLogBytes();
+
+    /**
+     * Returns true if the group resumed after a full outage or from a bare majority, where an old disk can hide the
+     * loss of committed entries. A leader that can recompute them does so before it answers reads, then calls {@link
+     * #markRecoveryVerified}. The flag is set before {@code onLeaderReady} and passes to later leaders.
+     */
+    boolean isRecoveryUnverified();
+
+    void markRecoveryVerified();
+
+    /**
+     * Asks all members whether the unverified log has every committed entry, provided that a minority of their disks at
+     * most was old or empty. Completes with false if that is unknown, as while a member is down. Leader only. Never fails.
+     */
+    CompletableFuture<Boolean> proveLogComplete();
+
+    /** Stops this member and keeps its files. Blocks; the state machine gets no call afterwards. */
+    @Override
+    void close();
+}

@@ -1,0 +1,162 @@
+package io.sentinelsync.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Directories;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicatedLogTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void appliesPipelinedEntriesInCallOrder() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            List<Bytes> entries = IntStream.range(0, 1000)
+                    .mapToObj(seed -> TestGroup.createEntry(-seed, seed % 100 == 0 ? 400_000 : 100))
+                    .toList();
+            ReplicatedLog log = group.getNode(group.awaitLeader()).log();
+            List<CompletableFuture<Bytes>> results =
+                    entries.stream().map(log::append).toList();
+            for (int position = 0; position < entries.size(); position++) {
+                assertThat(log.readEntry(
+                                Long.parseLong(results.get(position).join().toUtf8())))
+                        .isEqualTo(entries.get(position));
+                group.acknowledgedHashes.add(entries.get(position).computeHash());
+            }
+            assertThat(log.readEntry(log.commitBarrier().join())).isNull();
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void replicatesEntryOfMaximumSizeAndRefusesLargerOne() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.commitEntries(1, ReplicatedLog.MAX_ENTRY_BYTES);
+            group.awaitConvergence();
+            ReplicatedLog log = group.getNode(group.awaitLeader()).log();
+            assertThatThrownBy(() -> log.append(Bytes.wrap(new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1]))
+                            .join())
+                    .matches(failure -> ServiceException.hasCode(failure, RaftError.LOG_LIMIT_EXCEEDED));
+        }
+    }
+
+    @Test
+    void keepsAcknowledgedEntriesAcrossLeaderFailures() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            for (int round = 0; round < 3; round++) {
+                group.awaitConvergence();
+                group.commitEntries(5, 100);
+                int leader = group.awaitLeader();
+                group.stopNodes(leader);
+                group.commitEntries(5, 100);
+                group.startNodes(leader);
+            }
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void busyLeaderWithoutQuorumFailsBarrierAndStepsDown() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            int leader = group.awaitLeader();
+            TestGroup.Node node = group.getNode(leader);
+            group.stopNodes((leader + 1) % 3, (leader + 2) % 3);
+            CompletableFuture<Long> barrier = node.log().commitBarrier();
+            await().atMost(TestGroup.TIMEOUT)
+                    .pollInterval(Duration.ofMillis(10))
+                    .until(() -> node.log().append(Bytes.fromUtf8("x")).isCompletedExceptionally());
+            assertThatThrownBy(barrier::join)
+                    .matches(failure -> ServiceException.hasCode(failure, RaftError.NOT_LEADER));
+            await().untilAsserted(
+                            () -> assertThat(node.state().leadershipEvents).endsWith("ready", "lost"));
+        }
+    }
+
+    @Test
+    void growsFromOneMemberBySnapshotAndReplacesTheFounder() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            TestGroup.Node founder = group.getNode(0);
+            founder.state().purgeHold = 0;
+            long heldIndex = group.commitEntries(12, 1_000_000);
+            long firstHeldEntryIndex = group.commitEntries(1, 1_000_000);
+            group.commitEntries(12, 1_000_000);
+            founder.state().purgeHold = heldIndex;
+            await().atMost(TestGroup.TIMEOUT).until(() -> founder.log().getFirstIndex() > 1);
+            assertThat(founder.log().readEntry(firstHeldEntryIndex)).isNotNull();
+            assertThatThrownBy(() -> founder.log().readEntry(1))
+                    .matches(failure -> ServiceException.hasCode(failure, RaftError.LOG_PURGED));
+
+            group.startNodes(1, 2);
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 1, 2)));
+            group.awaitConvergence();
+            assertThat(group.getNode(1).state().installCount).hasValue(1);
+
+            group.startNodes(3);
+            group.callLeader(log -> log.transferLeadership(new NodeId("n1")));
+            group.stopNodes(0);
+            group.callLeader(log -> log.setMembers(group.getMembers(1, 2, 3)));
+            group.awaitConvergence();
+
+            group.stopNodes(1, 2, 3);
+            group.startNodes(1, 2, 3);
+            group.awaitConvergence();
+            assertThat(group.getNode(3).log().getMembers()).isEqualTo(group.getMembers(1, 2, 3));
+        }
+    }
+
+    @Test
+    void replacesMemberByAddingAndThenRemovingWhileItKeepsRunning() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.startNodes(3);
+            long initialIndex = group.commitEntries(1, 16);
+            group.callLeader(log -> log.transferLeadership(new NodeId("n0"))
+                    .thenCompose(transferred -> log.setMembers(group.getMembers(0, 1, 3))));
+
+            // Each of the two steps logs a joint and a final configuration.
+            assertThat(group.commitEntries(1, 16)).isGreaterThan(initialIndex + 4);
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 1, 2, 3)));
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void reportsStateMachineFailureAsFatal() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            TestGroup.Node node = group.getNode(group.awaitLeader());
+            node.state().failsApply = true;
+            assertThat(node.log().append(Bytes.fromUtf8("x"))).failsWithin(TestGroup.TIMEOUT);
+            assertThat(group.fatalErrors.remove(0)).hasMessageContaining("No space left on device");
+        }
+    }
+
+    @Test
+    void reportsLogWriteFailureAsFatal() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            group.commitEntries(1, 100);
+            Directories.deleteIfExists(
+                    group.listSegments(0).firstEntry().getValue().getParent());
+            CompletableFuture<Bytes> append = group.getNode(0).log().append(TestGroup.createEntry(0, 20_000_000));
+            await().atMost(TestGroup.TIMEOUT).until(() -> !group.fatalErrors.isEmpty());
+            assertThat(ServiceException.hasCode(group.fatalErrors.remove(0), RaftError.LOG_FAILED))
+                    .isTrue();
+            assertThat(append).failsWithin(TestGroup.TIMEOUT);
+        }
+    }
+}

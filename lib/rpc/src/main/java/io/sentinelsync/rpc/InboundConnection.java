@@ -1,0 +1,115 @@
+package io.sentinelsync.rpc;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.netty.channel.Channel;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the requests of one peer connection. */
+final class InboundConnection extends FrameHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+
+    /**
+     * What all inbound connections of a node share.
+     *
+     * @param onFirstFrame is called with the peer's greeting, or with null if its first frame is a request
+     */
+    record Server(
+            MethodRegistry registry,
+            Handshake handshake,
+            RateLimiter warningLimiter,
+            FrameEncoder encoder,
+            BiConsumer<Channel, @Nullable Greeting> onFirstFrame) {}
+
+    private final Server server;
+    private boolean hasReceivedFrame;
+    private @Nullable Greeting peerGreeting;
+
+    InboundConnection(Server server) {
+        this.server = server;
+    }
+
+    @Override
+    void handleGreeting(Channel channel, Greeting greeting) {
+        if (!hasReceivedFrame) {
+            peerGreeting = greeting;
+            reportFirstFrame(channel);
+            channel.writeAndFlush(encodeGreeting(server.handshake().createGreeting(channel)));
+        }
+    }
+
+    @Override
+    void handleFrame(Channel channel, int type, long callId, BinaryReader body) {
+        if (!hasReceivedFrame) {
+            reportFirstFrame(channel);
+        }
+        try {
+            server.handshake().checkFeatureLevel(channel, peerGreeting);
+            serveRequest(channel, callId, server.registry().getRegistration(RpcMethod.WireId.readFrom(body)), body);
+        } catch (ServiceException e) {
+            // The sender of a one-way message, or an earlier release, would not report these failures by itself.
+            if (!ServiceException.hasCode(e, RpcError.RPC_UNAVAILABLE)
+                    && server.warningLimiter().tryAcquire()) {
+                LOG.warn("{}: {}", e.getCode(), e.getMessage());
+            }
+            sendFailure(channel, callId, e);
+        }
+    }
+
+    @Override
+    void handleFailure(Channel channel, Throwable cause) {
+        if (!(cause instanceof IOException) && server.warningLimiter().tryAcquire()) {
+            LOG.warn("Closed the cluster connection from {}: {}", channel.remoteAddress(), cause.toString());
+        }
+    }
+
+    private void reportFirstFrame(Channel channel) {
+        hasReceivedFrame = true;
+        server.onFirstFrame().accept(channel, peerGreeting);
+    }
+
+    private <Q, R> void serveRequest(
+            Channel channel, long callId, MethodRegistry.Registration<Q, R> registration, BinaryReader body) {
+        RpcMethod<Q, R> method = registration.method();
+        registration
+                .invokeHandler(() -> method.requestCodec().decoder().apply(body))
+                .thenAccept(response -> {
+                    if (callId == ONE_WAY_CALL_ID) {
+                        return;
+                    }
+                    if (!channel.isWritable()) {
+                        throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The peer's response buffer is full.");
+                    }
+                    channel.writeAndFlush(server.encoder().encodeResponse(callId, method, response));
+                })
+                .exceptionally(failure -> {
+                    sendFailure(channel, callId, translateFailure(failure));
+                    return null;
+                });
+    }
+
+    private static ServiceException translateFailure(Throwable failure) {
+        return ServiceException.unwrapFailure(failure) instanceof RejectedExecutionException
+                ? new ServiceException(RpcError.RPC_UNAVAILABLE, "The peer is stopping or has too many requests.")
+                : ServiceException.from(failure);
+    }
+
+    private static void sendFailure(Channel channel, long callId, ServiceException failure) {
+        if (ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR)) {
+            LOG.warn("An RPC handler failed", failure);
+        }
+        if (callId != ONE_WAY_CALL_ID) {
+            channel.writeAndFlush(encodeFrame(
+                    FAILURE,
+                    callId,
+                    writer -> writer.writeString(failure.getCode()).writeString(failure.getMessage())));
+        }
+    }
+}

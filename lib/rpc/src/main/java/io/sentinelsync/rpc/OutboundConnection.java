@@ -1,0 +1,175 @@
+package io.sentinelsync.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One lane to one peer, from the connection attempt to the first failure. Confined to its event loop. */
+final class OutboundConnection extends FrameHandler {
+    private record PendingCall<R>(RpcMethod<?, R> method, CompletableFuture<R> response, ScheduledFuture<?> timer) {
+        void completeCall(Address peer, int type, BinaryReader body) {
+            timer.cancel(false);
+            try {
+                if (type == FAILURE) {
+                    String code = body.readString();
+                    String message = body.readString();
+                    throw new ServiceException(
+                            () -> code,
+                            code.equals(RpcError.RPC_UNAVAILABLE.name())
+                                    ? "method=%s version=%d failed at peer=%s: %s"
+                                            .formatted(method.name(), method.version(), peer, message)
+                                    : message);
+                }
+                response.complete(method.responseCodec().decoder().apply(body));
+            } catch (RuntimeException e) {
+                response.completeExceptionally(e);
+            }
+        }
+    }
+
+    private final Address peer;
+    private final EventLoop eventLoop;
+    private final Handshake handshake;
+    private final PeerLocations locations;
+    private final Consumer<OutboundConnection> onClosed;
+    private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
+
+    /** Frames that await the connection attempt, so its timeout bounds them. */
+    private final List<ByteBuf> queuedFrames = new ArrayList<>();
+
+    private @Nullable Channel channel;
+    private @Nullable Greeting peerGreeting;
+    private @Nullable ServiceException closeCause;
+
+    OutboundConnection(
+            Address peer,
+            EventLoop eventLoop,
+            Handshake handshake,
+            PeerLocations locations,
+            Consumer<OutboundConnection> onClosed) {
+        this.peer = peer;
+        this.eventLoop = eventLoop;
+        this.handshake = handshake;
+        this.locations = locations;
+        this.onClosed = onClosed;
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    <R> void startCall(
+            long callId, RpcMethod<?, R> method, ByteBuf frame, Duration timeout, CompletableFuture<R> response) {
+        if (!writeFrame(frame)) {
+            response.completeExceptionally(
+                    closeCause != null
+                            ? closeCause
+                            : new ServiceException(
+                                    RpcError.RPC_UNAVAILABLE, "The send buffer for peer=%s is full.".formatted(peer)));
+            return;
+        }
+        ScheduledFuture<?> timer = eventLoop.schedule(
+                () -> {
+                    pendingCalls.remove(callId);
+                    response.completeExceptionally(Rpc.createTimeoutError(peer, method, timeout));
+                },
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+        pendingCalls.put(callId, new PendingCall<>(method, response, timer));
+    }
+
+    /** Takes ownership of {@code frame}. Returns false if it was dropped. */
+    boolean writeFrame(ByteBuf frame) {
+        if (closeCause != null || (channel != null && !channel.isWritable())) {
+            frame.release();
+            return false;
+        }
+        if (channel == null) {
+            queuedFrames.add(frame);
+        } else {
+            channel.writeAndFlush(frame);
+        }
+        return true;
+    }
+
+    void failConnection(Throwable cause) {
+        if (closeCause != null) {
+            return;
+        }
+        var failure = new ServiceException(
+                RpcError.RPC_UNAVAILABLE,
+                "The connection to peer=%s failed: %s"
+                        .formatted(peer, ServiceException.unwrapFailure(cause).getMessage()),
+                cause);
+        closeCause = failure;
+        onClosed.accept(this);
+        queuedFrames.forEach(ByteBuf::release);
+        queuedFrames.clear();
+        for (PendingCall<?> call : pendingCalls.values()) {
+            call.timer().cancel(false);
+            call.response().completeExceptionally(failure);
+        }
+        pendingCalls.clear();
+    }
+
+    void startSending(Channel connected) {
+        channel = connected;
+        attachTo(connected);
+        connected.write(encodeGreeting(handshake.createGreeting(connected)));
+        queuedFrames.forEach(connected::write);
+        queuedFrames.clear();
+        connected.flush();
+    }
+
+    /** Closes a connection to an earlier process of the peer, which would otherwise stay silent until its timeout. */
+    void closeUnlessConnectedTo(long processId) {
+        if (channel != null && peerGreeting != null && peerGreeting.processId() != processId) {
+            failConnection(new IOException("the peer has restarted"));
+            channel.close();
+        }
+    }
+
+    @Override
+    void handleGreeting(Channel source, Greeting greeting) {
+        peerGreeting = greeting;
+        if (!greeting.advertisedAddress().equals(peer) && locations.markMisdirected(peer)) {
+            failConnection(new IOException("its name resolves to the node " + greeting.advertisedAddress()));
+            source.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failConnection(new IOException("connection closed"));
+    }
+
+    @Override
+    void handleFrame(Channel source, int type, long callId, BinaryReader body) {
+        // A failed check closes the connection, so a node of an unsupported release counts as unreachable.
+        handshake.checkFeatureLevel(source, peerGreeting);
+        PendingCall<?> call = pendingCalls.remove(callId);
+        if (call != null) {
+            call.completeCall(peer, type, body);
+        }
+    }
+
+    @Override
+    void handleFailure(Channel source, Throwable cause) {
+        failConnection(cause);
+    }
+}

@@ -1,0 +1,230 @@
+package io.sentinelsync.rpc;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ServiceException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's endpoint for calls to and from other nodes. Thread-safe. Handlers and response callbacks run on I/O threads
+ * and must not block. Messages of one lane to one peer arrive in call order, and a lost connection can drop any of them.
+ */
+public final class Rpc implements AutoCloseable {
+    /** The highest feature level of this release, which it announces on every connection. */
+    public static final int SUPPORTED_FEATURE_LEVEL = 3;
+
+    private record Route(Address peer, Lane lane) {}
+
+    private final MethodRegistry registry = new MethodRegistry();
+    private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+    private final Map<Lane, EventLoop> localLoops = new ConcurrentHashMap<>();
+    private final AtomicLong lastCallId = new AtomicLong();
+    private final PeerLocations locations = new PeerLocations();
+    private final Handshake handshake;
+    private final EventLoopGroup eventLoops;
+    private final @Nullable SslContext clientTls;
+    private final Dialer dialer;
+    private final Address address;
+    private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
+    private final FrameEncoder encoder;
+
+    Rpc(RpcSettings settings, AcceptLimiter acceptLimiter) {
+        // Only plain loopback traffic is cheaper to copy than to compress.
+        InetAddress host = settings.listen().toSocketAddress().getAddress();
+        encoder = new FrameEncoder(meters, settings.tls() != null || host == null || !host.isLoopbackAddress());
+        TlsFiles tls = settings.tls();
+        SslContext serverTls = tls == null ? null : tls.createServerContext();
+        clientTls = tls == null ? null : tls.createClientContext();
+        eventLoops = Transports.createEventLoops("io", settings.threadCount());
+        handshake = new Handshake(settings);
+        var inbound = new InboundConnection.Server(
+                registry, handshake, RateLimiter.create(0.2), encoder, (channel, greeting) -> {
+                    acceptLimiter.markAuthenticated(channel);
+                    if (greeting != null) {
+                        recordPeerProcess(channel, greeting);
+                    }
+                });
+        Channel server = Transports.bindServer(eventLoops, settings.listen(), acceptLimiter, channel -> {
+            if (serverTls != null) {
+                channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
+            }
+            new InboundConnection(inbound).attachTo(channel);
+        });
+        var bound = (InetSocketAddress) server.localAddress();
+        dialer = new Dialer(new InetSocketAddress(bound.getAddress(), 0), locations);
+        address = settings.advertise().port() == 0
+                ? new Address(settings.advertise().host(), bound.getPort())
+                : settings.advertise();
+        handshake.setBoundAddress(address, bound.getPort());
+    }
+
+    public static Rpc start(RpcSettings settings) {
+        return new Rpc(settings, new AcceptLimiter(AcceptLimiter.computeDefaultLimit()));
+    }
+
+    /** Returns the advertised address. */
+    public Address getAddress() {
+        return address;
+    }
+
+    public EventLoopGroup getEventLoops() {
+        return eventLoops;
+    }
+
+    /** Counts the messages that this node sends from now on in {@code meterRegistry}. */
+    public void exportMeters(MeterRegistry meterRegistry) {
+        meters.add(meterRegistry);
+    }
+
+    /** Exchanges no more messages with a peer whose release does not support the level that {@code level} returns. */
+    public void setRequiredFeatureLevel(IntSupplier level) {
+        handshake.setRequiredFeatureLevel(level);
+    }
+
+    /** Sets or replaces the handler of {@code method}. */
+    public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        registry.register(method, handler);
+    }
+
+    /** Calls {@code method}. The result fails with the handler's {@link ServiceException} or with an {@link RpcError}. */
+    public <Q, R> CompletableFuture<R> call(Address peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        var response = new CompletableFuture<R>();
+        try {
+            if (peer.equals(address)) {
+                getLocalLoop(method).execute(() -> callLocally(method, request, timeout, response));
+            } else {
+                long callId = lastCallId.incrementAndGet();
+                sendFrame(
+                        getConnection(peer, method),
+                        encoder.encodeRequest(callId, method, request),
+                        (connection, frame) -> connection.startCall(callId, method, frame, timeout, response));
+            }
+        } catch (RejectedExecutionException e) {
+            response.completeExceptionally(new ServiceException(RpcError.RPC_UNAVAILABLE, "This node is stopping.", e));
+        }
+        return response;
+    }
+
+    /** Sends {@code message} with no response and no report of a failure. */
+    public <Q> void send(Address peer, RpcMethod<Q, ?> method, Q message) {
+        try {
+            if (peer.equals(address)) {
+                getLocalLoop(method).execute(() -> invokeLocally(method, message));
+            } else {
+                sendFrame(
+                        getConnection(peer, method),
+                        encoder.encodeRequest(FrameHandler.ONE_WAY_CALL_ID, method, message),
+                        OutboundConnection::writeFrame);
+            }
+        } catch (RejectedExecutionException e) {
+            // This node is stopping, which the receiver handles like any other lost message.
+        }
+    }
+
+    @Override
+    public void close() {
+        dialer.close();
+        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+
+    static ServiceException createTimeoutError(Address peer, RpcMethod<?, ?> method, Duration timeout) {
+        return new ServiceException(
+                RpcError.RPC_TIMEOUT,
+                "No response to method=%s from peer=%s within %d ms."
+                        .formatted(method.name(), peer, timeout.toMillis()));
+    }
+
+    /** Runs {@code sender}, which takes ownership of {@code frame}, on the event loop of {@code connection}. */
+    private static void sendFrame(
+            OutboundConnection connection, ByteBuf frame, BiConsumer<OutboundConnection, ByteBuf> sender) {
+        try {
+            connection.getEventLoop().execute(() -> sender.accept(connection, frame));
+        } catch (RejectedExecutionException e) {
+            frame.release();
+            throw e;
+        }
+    }
+
+    private EventLoop getLocalLoop(RpcMethod<?, ?> method) {
+        return localLoops.computeIfAbsent(method.lane(), lane -> eventLoops.next());
+    }
+
+    private <Q, R> void callLocally(
+            RpcMethod<Q, R> method, Q request, Duration timeout, CompletableFuture<R> response) {
+        invokeLocally(method, request).whenComplete((value, failure) -> {
+            if (failure == null) {
+                response.complete(value);
+            } else {
+                response.completeExceptionally(ServiceException.from(failure));
+            }
+        });
+        if (!response.isDone()) {
+            ScheduledFuture<?> timer = getLocalLoop(method)
+                    .schedule(
+                            () -> response.completeExceptionally(createTimeoutError(address, method, timeout)),
+                            timeout.toNanos(),
+                            TimeUnit.NANOSECONDS);
+            response.whenComplete((value, failure) -> timer.cancel(false));
+        }
+    }
+
+    @SuppressWarnings("unchecked") // The registry keeps wire IDs unique, so the registration has the types of method.
+    private <Q, R> CompletableFuture<R> invokeLocally(RpcMethod<Q, R> method, Q request) {
+        try {
+            return ((MethodRegistry.Registration<Q, R>) registry.getRegistration(method.getWireId()))
+                    .invokeHandler(() -> request);
+        } catch (ServiceException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private OutboundConnection getConnection(Address peer, RpcMethod<?, ?> method) {
+        return connections.computeIfAbsent(new Route(peer, method.lane()), route -> {
+            EventLoop eventLoop = eventLoops.next();
+            var connection = new OutboundConnection(
+                    peer, eventLoop, handshake, locations, closed -> connections.remove(route, closed));
+            dialer.connectTo(peer, eventLoop, channel -> {
+                        if (clientTls != null) {
+                            channel.pipeline().addLast(clientTls.newHandler(channel.alloc(), peer.host(), peer.port()));
+                        }
+                        connection.startSending(channel);
+                    })
+                    .whenComplete((connected, failure) -> {
+                        if (failure != null) {
+                            eventLoop.execute(() -> connection.failConnection(failure));
+                        }
+                    });
+            return connection;
+        });
+    }
+
+    private void recordPeerProcess(Channel channel, Greeting greeting) {
+        locations.recordOrigin(channel, greeting);
+        for (Lane lane : Lane.values()) {
+            OutboundConnection connection = connections.get(new Route(greeting.advertisedAddress(), lane));
+            if (connection != null) {
+                connection.getEventLoop().execute(() -> connection.closeUnlessConnectedTo(greeting.processId()));
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Requests and one-way messages between nodes, on one port. */
+package io.sentinelsync.rpc;

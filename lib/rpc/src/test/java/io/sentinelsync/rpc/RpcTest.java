@@ -1,0 +1,107 @@
+package io.sentinelsync.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.ServiceException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RpcTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final RpcMethod<Bytes, Bytes> ECHO =
+            new RpcMethod<>("test.echo", Lane.BULK, Codec.BYTES, Codec.BYTES);
+
+    private final Rpc client = Rpc.start(RpcSettings.forLoopback(0));
+    private Rpc server = Rpc.start(RpcSettings.forLoopback(0));
+
+    @AfterEach
+    void closeEndpoints() {
+        client.close();
+        server.close();
+    }
+
+    @Test
+    void returnsLargeResponseUnchanged() {
+        server.register(ECHO, CompletableFuture::completedFuture);
+        byte[] payload = new byte[20 << 20];
+        new Random(1).nextBytes(payload);
+
+        assertThat(callEcho(client, Bytes.wrap(payload)).toArray()).isEqualTo(payload);
+    }
+
+    @Test
+    void deliversMessagesInCallOrderLocallyAndRemotely() {
+        for (Rpc caller : List.of(client, server)) {
+            List<String> received = new CopyOnWriteArrayList<>();
+            server.register(ECHO, request -> {
+                received.add(request.toUtf8());
+                return CompletableFuture.completedFuture(request);
+            });
+            List<String> expected =
+                    IntStream.rangeClosed(0, 500).mapToObj(Integer::toString).toList();
+            expected.subList(0, 500).forEach(text -> caller.send(server.getAddress(), ECHO, Bytes.fromUtf8(text)));
+            callEcho(caller, Bytes.fromUtf8("500"));
+
+            assertThat(received).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void preservesCodeAndMessageOfHandlerFailure() {
+        server.register(ECHO, request -> {
+            throw new ServiceException(CoreError.INVALID_ARGUMENT, "size=3");
+        });
+        for (Rpc caller : List.of(client, server)) {
+            assertThatThrownBy(() -> callEcho(caller, Bytes.EMPTY))
+                    .hasMessageContaining("size=3")
+                    .matches(failure -> ServiceException.hasCode(failure, CoreError.INVALID_ARGUMENT));
+        }
+    }
+
+    @Test
+    void reportsHandlerWithStoppedExecutorAsUnavailable() {
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        executor.shutdown();
+        server.register(ECHO, request -> CompletableFuture.supplyAsync(() -> request, executor));
+        assertThatThrownBy(() -> callEcho(client, Bytes.EMPTY))
+                .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE));
+    }
+
+    @Test
+    void timesOutWhenHandlerNeverResponds() {
+        server.register(ECHO, request -> new CompletableFuture<>());
+        for (Rpc caller : List.of(client, server)) {
+            assertThatThrownBy(() -> caller.call(server.getAddress(), ECHO, Bytes.EMPTY, Duration.ofMillis(50))
+                            .join())
+                    .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT));
+        }
+    }
+
+    @Test
+    void reconnectsAfterPeerRestart() {
+        server.close();
+        assertThatThrownBy(() -> callEcho(client, Bytes.EMPTY))
+                .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE));
+
+        server = Rpc.start(RpcSettings.forLoopback(server.getAddress().port()));
+        server.register(ECHO, CompletableFuture::completedFuture);
+
+        assertThat(callEcho(client, Bytes.fromUtf8("a")).toUtf8()).isEqualTo("a");
+    }
+
+    private Bytes callEcho(Rpc caller, Bytes request) {
+        return caller.call(server.getAddress(), ECHO, request, TIMEOUT).join();
+    }
+}

@@ -1,2 +1,0 @@
-/** Deploys rule sets and moves their tablets from one stream to the next. */
-package io.sentinelsync.server.migration;

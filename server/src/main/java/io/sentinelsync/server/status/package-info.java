@@ -1,2 +1,0 @@
-/** Collects the state of all nodes and streams for operators. */
-package io.sentinelsync.server.status;

@@ -1,2 +1,0 @@
-/** Online comparison of a stream's stored copies with each other and with the source. */
-package io.sentinelsync.server.verify;

@@ -1,0 +1,2 @@
+/** The client of the admin API, and the certificates that secure a cluster. */
+package io.sentinelsync.admin;

@@ -1,0 +1,66 @@
+package io.sentinelsync.cli;
+
+import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.cli.options.AdminOptions;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "cluster",
+        description =
+                "Gives a source database to a cluster. With the tools archive, also runs a cluster on this machine.")
+final class ClusterCommand {
+
+    @Command(
+            name = "take-over",
+            description =
+                    "Makes this cluster the owner of its source database, with checkpoints above all earlier ones. Every stream re-snapshots.")
+    void takeOverSource(
+            @Mixin AdminOptions admin,
+            @Option(
+                            names = "--force",
+                            description = "Proceeds although the owner is running, and ends its replication.")
+                    boolean isForced)
+            throws IOException {
+        admin.createClient().sendRequest("POST", AdminClient.formatPath("take-over"), Map.of("force", isForced));
+        System.out.println("This cluster now owns the source. `status` shows the snapshots.");
+    }
+
+    @Command(
+            name = "move-source",
+            description =
+                    "Replicates a renamed or moved database, for which every node is already configured. Every stream re-snapshots.")
+    void moveSource(
+            @Mixin AdminOptions admin,
+            @Option(
+                            names = "--to",
+                            paramLabel = "HOSTS/DATABASE",
+                            required = true,
+                            description = "The new source, as `status` prints it.")
+                    String target)
+            throws IOException {
+        sendSourceCommand(admin, "move", Map.of("to", target));
+    }
+
+    @Command(
+            name = "confirm-resnapshot",
+            description =
+                    "Continues after the source has lost its sentinel and most documents. Clients lose the rows that it still lacks.")
+    void confirmResnapshot(
+            @Mixin AdminOptions admin,
+            @Option(names = "--database", paramLabel = "NAME", required = true) String database)
+            throws IOException {
+        sendSourceCommand(admin, "confirm-resnapshot", Map.of("database", database));
+    }
+
+    private static void sendSourceCommand(AdminOptions admin, String action, Map<String, String> body)
+            throws IOException {
+        System.out.println(admin.createClient()
+                .sendRequest("POST", AdminClient.formatPath("source", action), body)
+                .path("message")
+                .asText());
+    }
+}

@@ -1,0 +1,32 @@
+package io.sentinelsync.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.cli.options.AdminOptions;
+import io.sentinelsync.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "metadata", description = "Backs up what the cluster cannot recompute from the source.")
+final class MetadataCommand {
+    @Command(name = "export", description = "Writes the rule sets and the sentinel's counter range to FILE.")
+    void exportMetadata(@Mixin AdminOptions admin, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+        Files.writeString(
+                file,
+                admin.createClient().sendRequest("GET", "/admin/metadata", null).toPrettyString() + "\n");
+    }
+
+    @Command(
+            name = "restore",
+            description =
+                    "Takes over the source from a stopped cluster, and deploys the rule sets of FILE that this cluster lacks, with checkpoints above those of the old cluster.")
+    void restoreMetadata(@Mixin AdminOptions admin, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+        JsonNode result = admin.createClient()
+                .sendRequest("PUT", "/admin/metadata", Json.MAPPER.readTree(Files.readAllBytes(file)));
+        System.out.printf(
+                "Restored the rule sets %s. `status` shows their snapshots.%n", result.path("restoredRuleSets"));
+    }
+}

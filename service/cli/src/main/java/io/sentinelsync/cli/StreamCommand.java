@@ -1,0 +1,29 @@
+package io.sentinelsync.cli;
+
+import io.sentinelsync.cli.options.StreamOptions;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "stream", description = "Controls one stream.")
+final class StreamCommand {
+    @Command(
+            name = "resnapshot",
+            description =
+                    "Scans the source again. Tablets keep the last checkpoint, then download only the differences.")
+    void requestResnapshot(@Mixin StreamOptions stream) throws IOException {
+        stream.sendCommand("resnapshot");
+    }
+
+    @Command(
+            name = "pause",
+            description = "Stops applying changes. Clients keep the last checkpoint, and the spools keep the position.")
+    void pauseStream(@Mixin StreamOptions stream) throws IOException {
+        stream.sendCommand("pause");
+    }
+
+    @Command(name = "resume", description = "Continues a paused stream from its position.")
+    void resumeStream(@Mixin StreamOptions stream) throws IOException {
+        stream.sendCommand("resume");
+    }
+}

@@ -1,0 +1,2 @@
+/** Options and input files that several commands share. */
+package io.sentinelsync.cli.options;

@@ -1,0 +1,40 @@
+package io.sentinelsync.cli.status;
+
+import com.google.common.base.CharMatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Formats rows in left-aligned columns. */
+public final class TextTable {
+    private final List<List<String>> rows = new ArrayList<>();
+
+    public TextTable(String... headers) {
+        addRow(headers);
+    }
+
+    public void addRow(String... cells) {
+        rows.add(Stream.of(cells).map(TextTable::escapeControls).toList());
+    }
+
+    /** Replaces control characters, so that a client's text cannot add lines or terminal commands to the output. */
+    public static String escapeControls(String text) {
+        return CharMatcher.javaIsoControl().replaceFrom(text, ' ');
+    }
+
+    @Override
+    public String toString() {
+        String format = IntStream.range(0, rows.get(0).size())
+                .mapToObj(column -> "%-"
+                        + rows.stream()
+                                .mapToInt(row -> row.get(column).length())
+                                .max()
+                                .orElse(1) + "s")
+                .collect(Collectors.joining("  "));
+        return rows.stream()
+                .map(row -> format.formatted(row.toArray()).stripTrailing() + "\n")
+                .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,2 @@
+/** The status command and its text format. */
+package io.sentinelsync.cli.status;

@@ -1,0 +1,169 @@
+package io.sentinelsync.cluster.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.CoalescedRead;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.rpc.RetryPolicy;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcError;
+import io.sentinelsync.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the metadata leader and calls it, retrying across elections. Thread-safe. */
+final class MetadataClient {
+    private static final Duration FIRST_CALL_TIMEOUT = Duration.ofMillis(700);
+    private static final RetryPolicy RETRY_POLICY =
+            new RetryPolicy(FIRST_CALL_TIMEOUT, Duration.ofMillis(40), Duration.ofSeconds(10));
+
+    /** A search starts again after this time, so that a silent node does not hide a newly elected leader. */
+    private static final long SEARCH_MILLIS = 100;
+
+    private final Rpc rpc;
+    private final Supplier<MetadataImage> copy;
+    private final Consumer<List<Member>> onVotersReported;
+    private final Set<Address> candidates = ConcurrentHashMap.newKeySet();
+    private final CoalescedRead<Address> searches = new CoalescedRead<>(this::searchLeader);
+    private volatile @Nullable Address leader;
+    private volatile @Nullable ServiceException lastMismatch;
+    private volatile boolean closed;
+
+    MetadataClient(Rpc rpc, Supplier<MetadataImage> copy, Consumer<List<Member>> onVotersReported) {
+        this.rpc = rpc;
+        this.copy = copy;
+        this.onVotersReported = onVotersReported;
+    }
+
+    static long generateCommandId() {
+        return UUID.randomUUID().getLeastSignificantBits();
+    }
+
+    void addCandidate(Address address) {
+        candidates.add(address);
+    }
+
+    CompletableFuture<MetadataImage.Delta> readDelta() {
+        return callLeader(MetadataProtocol.READ, getCopyId());
+    }
+
+    CompletableFuture<Boolean> awaitChange() {
+        return callLeader(MetadataProtocol.WATCH, getCopyId());
+    }
+
+    CompletableFuture<Boolean> submitCommand(MetadataCommand command) {
+        return callLeader(
+                MetadataProtocol.SUBMIT, new MetadataProtocol.Submission(getCopyId(), command.encodeCommand()));
+    }
+
+    CompletableFuture<MetadataProtocol.Location> locateLeaderAt(Address address) {
+        return rpc.call(address, MetadataProtocol.LOCATE, getCopyId(), FIRST_CALL_TIMEOUT);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void stopRetries() {
+        closed = true;
+    }
+
+    private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
+        return RETRY_POLICY
+                .retryCall(timeout -> callLeaderOnce(method, request, timeout), this::isClosed)
+                .exceptionallyCompose(failure -> failedFuture(createUnavailableError(failure)));
+    }
+
+    private <Q, R> CompletableFuture<R> callLeaderOnce(RpcMethod<Q, R> method, Q request, Duration timeout) {
+        Address known = leader;
+        return (known == null ? searches.readValue() : completedFuture(known))
+                .thenCompose(address -> rpc.call(address, method, request, timeout)
+                        .whenComplete((reply, failure) -> {
+                            if (failure != null && address.equals(leader)) {
+                                leader = null;
+                            }
+                        }));
+    }
+
+    private CompletableFuture<Address> searchLeader() {
+        var found = new CompletableFuture<Address>();
+        MetadataProtocol.CopyId copyId = getCopyId();
+        for (Address candidate : candidates) {
+            locateLeaderAt(candidate)
+                    .thenAccept(location -> {
+                        location.voters().forEach(voter -> candidates.add(voter.address()));
+                        if (copyId.clusterId() == 0 || copyId.clusterId() == location.clusterId()) {
+                            onVotersReported.accept(location.voters());
+                        }
+                        if (location.leading()) {
+                            try {
+                                MetadataProtocol.checkClusterId(copyId, location.clusterId());
+                                lastMismatch = null;
+                                leader = candidate;
+                                found.complete(candidate);
+                            } catch (ServiceException e) {
+                                lastMismatch =
+                                        isAccidentalFounder(candidate, location) ? createFounderError(candidate) : e;
+                            }
+                        }
+                    })
+                    .exceptionally(failure -> {
+                        if (ServiceException.hasCode(failure, RpcError.FEATURE_LEVEL_UNSUPPORTED)) {
+                            lastMismatch = ServiceException.from(failure);
+                        }
+                        return null;
+                    });
+        }
+        return found.orTimeout(SEARCH_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Returns whether the leader of another cluster is a member of this node's cluster that has lost its disk. This
+     * node's cluster then still exists, because it has a voter outside the other, and this node must wait for it.
+     */
+    private boolean isAccidentalFounder(Address address, MetadataProtocol.Location location) {
+        MetadataSnapshot snapshot = copy.get().snapshot();
+        return snapshot.list(NodeRecord.TABLE).stream()
+                        .anyMatch(node -> node.address().equals(address))
+                && snapshot.get(MetadataPlacement.KEY)
+                        .filter(placement -> !location.voters().containsAll(placement.members()))
+                        .isPresent();
+    }
+
+    private static ServiceException createFounderError(Address address) {
+        return new ServiceException(ClusterError.METADATA_UNAVAILABLE, """
+                The metadata has no leader, and the member at %s now leads another cluster, as it does after losing \
+                its disk. This node keeps its data and waits. Remedy: start the other metadata voters, and restart \
+                that member with an empty disk.\
+                """.formatted(address));
+    }
+
+    private MetadataProtocol.CopyId getCopyId() {
+        MetadataImage image = copy.get();
+        return new MetadataProtocol.CopyId(image.clusterId(), image.commandId());
+    }
+
+    private ServiceException createUnavailableError(Throwable cause) {
+        ServiceException mismatch = lastMismatch;
+        return mismatch != null
+                ? mismatch
+                : new ServiceException(
+                        ClusterError.METADATA_UNAVAILABLE,
+                        """
+                No metadata leader answers among %s. Running streams continue; new connections and cluster changes wait. \
+                Remedy: start a majority of the metadata voters, or all founders of a new cluster.\
+                """.formatted(candidates),
+                        ServiceException.unwrapFailure(cause));
+    }
+}

@@ -1,0 +1,66 @@
+package io.sentinelsync.cluster.metadata;
+
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.LogStateMachine;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.raft.RaftHost;
+import io.sentinelsync.raft.ReplicatedLog;
+import java.util.List;
+
+/**
+ * The nodes of a stream's Raft group. A replicator calls {@link #openLog} while it is in {@code members} and deletes
+ * the log when it is not. The cluster node changes the group's voters and leader to match.
+ *
+ * @param members every node that must keep the log open, joining and leaving ones included
+ * @param foundingMembers the initial voters; emptied once the group has had a leader
+ * @param leavingMembers the members that are dropped once the group has committed a configuration without them
+ * @param logLost the group has permanently lost its log or its majority, so the stream must be rebuilt under a new ID
+ */
+public record StreamPlacement(
+        StreamId streamId,
+        List<Member> members,
+        List<Member> foundingMembers,
+        NodeId preferredLeader,
+        List<NodeId> leavingMembers,
+        boolean logLost)
+        implements GroupPlacement {
+    public static final MetadataTable<StreamPlacement> TABLE =
+            new MetadataTable<>("stream-placements", StreamPlacement.class);
+
+    public StreamPlacement {
+        members = List.copyOf(members);
+        foundingMembers = List.copyOf(foundingMembers);
+        leavingMembers = List.copyOf(leavingMembers);
+    }
+
+    /** Returns the placement of a new group whose preferred leader is the first of {@code members}. */
+    public static StreamPlacement createFounding(StreamId streamId, List<Member> members) {
+        return new StreamPlacement(streamId, members, members, members.get(0).id(), List.of(), false);
+    }
+
+    public StreamPlacement withMembers(GroupPlacement group) {
+        return new StreamPlacement(
+                streamId, group.members(), foundingMembers, preferredLeader, group.leavingMembers(), logLost);
+    }
+
+    /** Returns the placement after the group's leader has committed the target voters. */
+    public StreamPlacement withTargetVotersOnly() {
+        return new StreamPlacement(streamId, listTargetVoters(), List.of(), preferredLeader, List.of(), logLost);
+    }
+
+    public StreamPlacement withPreferredLeader(NodeId leader) {
+        return new StreamPlacement(streamId, members, foundingMembers, leader, leavingMembers, logLost);
+    }
+
+    public StreamPlacement withLogLost() {
+        return new StreamPlacement(streamId, members, foundingMembers, preferredLeader, leavingMembers, true);
+    }
+
+    /** Opens the stream's log on the member {@code nodeId}, as a founder if it is one. */
+    public ReplicatedLog openLog(RaftHost host, NodeId nodeId, LogStateMachine stateMachine) {
+        boolean founding =
+                foundingMembers.stream().anyMatch(member -> member.id().equals(nodeId));
+        return host.openLog(streamId.value(), founding ? foundingMembers : members, founding, stateMachine);
+    }
+}

@@ -1,0 +1,277 @@
+package io.sentinelsync.cluster.node;
+
+import com.google.common.base.Throwables;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterSettings;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.Liveness;
+import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.placement.PlacementController;
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.DiskBudget;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.raft.ClusterAdvisor;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.raft.RaftHost;
+import io.sentinelsync.rpc.Rpc;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A node's membership in the cluster. Close its services first, then this, then the {@link Rpc}. */
+public final class ClusterNode implements ClusterContext, AutoCloseable {
+    private static final long FOUNDER_WAIT_SECONDS = 5;
+
+    private final ClusterSettings settings;
+    private final Rpc rpc;
+    private final MeterRegistry meters;
+    private final TraceLog traceLog = new TraceLog();
+    private final DiskBudget diskBudget = new DiskBudget();
+    private final BackgroundBudget backgroundBudget =
+            new BackgroundBudget(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+    private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    private final boolean isRejoining;
+    private final RaftHost raftHost;
+    private final ReplicatedMetadata metadata;
+    private final HeartbeatLiveness liveness;
+    private final MetadataEventLog eventLog;
+    private final PlacementController placement;
+    private final FeatureLevelController featureLevels;
+    private final BudgetSampler budgetSampler;
+
+    private ClusterNode(ClusterSettings settings, Rpc rpc, MeterRegistry meters) {
+        this.settings = settings;
+        this.rpc = rpc;
+        this.meters = meters;
+        List<Member> founders = FoundingGuard.prepareStart(settings);
+        isRejoining = !founders.equals(settings.founders());
+        var advisor = new MetadataAdvisor();
+        raftHost = RaftHost.start(settings.nodeId(), settings.getRaftDirectory(), rpc, advisor, fatalError::complete);
+        try {
+            metadata = new ReplicatedMetadata(
+                    settings.nodeId(), settings.getMetadataDirectory(), founders, rpc, raftHost, fatalError::complete);
+        } catch (IOException | RuntimeException e) {
+            raftHost.close();
+            Throwables.throwIfUnchecked(e);
+            throw new ServiceException(
+                    ClusterError.DISK_FAILED,
+                    "Cannot read dataDirectory=%s: %s".formatted(settings.dataDirectory(), e),
+                    e);
+        }
+        advisor.snapshot = metadata::getSnapshot;
+        liveness = new HeartbeatLiveness(
+                settings, rpc, metadata, new FoundingGuard(settings, rpc.getAddress(), metadata, fatalError::complete));
+        advisor.liveness = liveness;
+        eventLog = new MetadataEventLog(settings.nodeId(), metadata, meters);
+        placement = new PlacementController(this, liveness::getHealth, settings.settleTime());
+        featureLevels = new FeatureLevelController(this);
+        budgetSampler = new BudgetSampler(backgroundBudget, raftHost, diskBudget, settings.dataDirectory());
+    }
+
+    /**
+     * Joins or founds the cluster. Blocks until this node is registered, so start the nodes of one cluster concurrently;
+     * while there is no metadata quorum it logs the reason and keeps waiting, until the thread is interrupted. {@code
+     * onFatalError} is called at most once, must not block, and must stop the process.
+     */
+    public static ClusterNode start(
+            ClusterSettings settings, Rpc rpc, MeterRegistry meters, Consumer<Throwable> onFatalError) {
+        var node = new ClusterNode(settings, rpc, meters);
+        try {
+            node.joinCluster();
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+        node.fatalError.thenAccept(onFatalError);
+        node.registerGauges();
+        return node;
+    }
+
+    /** Prepares a graceful stop: see {@link RaftHost#handOverLeadership}. Completes within about a second. */
+    public CompletableFuture<Void> handOverLeadership() {
+        return raftHost.handOverLeadership();
+    }
+
+    @Override
+    public NodeId getNodeId() {
+        return settings.nodeId();
+    }
+
+    @Override
+    public long getClusterId() {
+        return metadata.getClusterId();
+    }
+
+    @Override
+    public Rpc getRpc() {
+        return rpc;
+    }
+
+    @Override
+    public Metadata getMetadata() {
+        return metadata;
+    }
+
+    @Override
+    public RaftHost getRaftHost() {
+        return raftHost;
+    }
+
+    @Override
+    public Liveness getLiveness() {
+        return liveness;
+    }
+
+    @Override
+    public EventLog getEventLog() {
+        return eventLog;
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return backgroundBudget;
+    }
+
+    @Override
+    public DiskBudget getDiskBudget() {
+        return diskBudget;
+    }
+
+    @Override
+    public TraceLog getTraceLog() {
+        return traceLog;
+    }
+
+    @Override
+    public MeterRegistry getMeterRegistry() {
+        return meters;
+    }
+
+    @Override
+    public boolean isCoordinator() {
+        return metadata.isLeader();
+    }
+
+    @Override
+    public void reportFatalError(Throwable failure) {
+        fatalError.complete(failure);
+    }
+
+    @Override
+    public void close() {
+        budgetSampler.close();
+        featureLevels.close();
+        placement.close();
+        eventLog.close();
+        liveness.close();
+        metadata.close();
+        raftHost.close();
+    }
+
+    private void joinCluster() {
+        boolean registered = false;
+        while (!registered) {
+            try {
+                awaitResult(metadata.update(
+                        (snapshot, changes) -> Membership.registerNode(settings, rpc.getAddress(), snapshot, changes)));
+                registered = true;
+            } catch (ServiceException e) {
+                if (!ServiceException.hasCode(e, ClusterError.METADATA_UNAVAILABLE)
+                        || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+        }
+        if (isRejoining) {
+            FoundingGuard.completeRejoin(settings);
+        }
+        // Services that start before the other founders have registered would place all data on fewer nodes at first.
+        var foundersRegistered = new CompletableFuture<Boolean>();
+        Metadata.Subscription subscription = metadata.subscribe(snapshot -> {
+            if (snapshot.list(NodeRecord.TABLE).stream().noneMatch(NodeRecord::awaitsRegistration)) {
+                foundersRegistered.complete(true);
+            }
+        });
+        awaitResult(foundersRegistered.completeOnTimeout(false, FOUNDER_WAIT_SECONDS, TimeUnit.SECONDS));
+        subscription.close();
+        eventLog.recordEvent(
+                ClusterError.NODE_STARTED,
+                null,
+                "nodeId=%s started at address=%s with roles=%s."
+                        .formatted(settings.nodeId(), rpc.getAddress(), settings.roles()));
+    }
+
+    private void awaitResult(CompletableFuture<?> result) {
+        try {
+            if (CompletableFuture.anyOf(fatalError, result).get() instanceof Throwable failure) {
+                throw ServiceException.from(failure);
+            }
+        } catch (ExecutionException e) {
+            throw ServiceException.from(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ServiceException(
+                    ClusterError.METADATA_UNAVAILABLE, "The node was interrupted before it had joined the cluster.", e);
+        }
+    }
+
+    private void registerGauges() {
+        meters.gauge(
+                "sentinelsync.background.budget.bytes.per.second",
+                backgroundBudget,
+                BackgroundBudget::getBytesPerSecond);
+        meters.gauge("sentinelsync.cluster.coordinator", this, node -> node.isCoordinator() ? 1 : 0);
+        meters.gauge(
+                "sentinelsync.cluster.feature.level",
+                metadata,
+                source -> source.getSnapshot().getFeatureLevel().value());
+        meters.gauge(
+                "sentinelsync.cluster.metadata.version",
+                metadata,
+                source -> source.getSnapshot().getVersion());
+        meters.gauge(
+                "sentinelsync.cluster.nodes.unreachable",
+                metadata,
+                source -> source.getSnapshot().list(NodeRecord.TABLE).stream()
+                        .filter(node -> !liveness.isAlive(node.id()))
+                        .count());
+    }
+
+    private static final class MetadataAdvisor implements ClusterAdvisor {
+        private volatile Supplier<MetadataSnapshot> snapshot = () -> MetadataSnapshot.EMPTY;
+        private volatile Liveness liveness = nodeId -> true;
+
+        @Override
+        public boolean isReachable(NodeId nodeId) {
+            return liveness.isAlive(nodeId);
+        }
+
+        @Override
+        public List<Member> listWitnesses() {
+            return snapshot.get().list(NodeRecord.TABLE).stream()
+                    .map(NodeRecord::toMember)
+                    .toList();
+        }
+
+        @Override
+        public boolean isNewGroup(long groupId) {
+            return snapshot.get()
+                    .get(StreamPlacement.TABLE.getKey(new StreamId(groupId)))
+                    .filter(group -> !group.foundingMembers().isEmpty())
+                    .isPresent();
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.sentinelsync.cluster.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Keeps this node's supported level in its record and, on the coordinator, raises the cluster's level. */
+final class FeatureLevelController implements AutoCloseable {
+    private static final long INTERVAL_MILLIS = 500;
+
+    private final ClusterContext context;
+    private final ScheduledFuture<?> timer;
+    private CompletableFuture<?> runningUpdate = completedFuture(null);
+
+    FeatureLevelController(ClusterContext context) {
+        this.context = context;
+        timer = PeriodicTasks.scheduleTask(
+                context.getRpc().getEventLoops(),
+                this::runStep,
+                INTERVAL_MILLIS,
+                INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Adds the due change, if there is one, to {@code changes}. Returns whether it raises the cluster's level. */
+    static boolean planStep(NodeId nodeId, boolean isCoordinator, MetadataSnapshot snapshot, MetadataChanges changes) {
+        NodeRecord self = snapshot.get(NodeRecord.TABLE.getKey(nodeId)).orElse(null);
+        if (self == null) {
+            return false;
+        }
+        if (!self.supportedFeatureLevel().equals(FeatureLevel.LATEST)) {
+            // A node of level 1 erases this field whenever it updates the record, for example to drain this node.
+            changes.put(NodeRecord.TABLE.getKey(nodeId), self.withSupportedFeatureLevel(FeatureLevel.LATEST));
+            return false;
+        }
+        // Unreachable nodes count too, because they can return with the release that they last ran.
+        var commonLevel = new FeatureLevel(snapshot.list(NodeRecord.TABLE).stream()
+                .mapToInt(node -> node.supportedFeatureLevel().value())
+                .min()
+                .orElseThrow());
+        if (!isCoordinator || snapshot.isEnabled(commonLevel)) {
+            return false;
+        }
+        changes.put(FeatureLevel.KEY, commonLevel);
+        return true;
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+    }
+
+    private void runStep() {
+        var preview = new MetadataChanges();
+        planStep(
+                context.getNodeId(),
+                context.isCoordinator(),
+                context.getMetadata().getSnapshot(),
+                preview);
+        if (!preview.isEmpty() && runningUpdate.isDone()) {
+            var raisesLevel = new AtomicBoolean();
+            runningUpdate = context.getMetadata()
+                    .update((snapshot, changes) ->
+                            raisesLevel.set(planStep(context.getNodeId(), context.isCoordinator(), snapshot, changes)))
+                    .thenAccept(snapshot -> {
+                        if (raisesLevel.get()) {
+                            recordRaise(snapshot.getFeatureLevel());
+                        }
+                    });
+        }
+    }
+
+    private void recordRaise(FeatureLevel level) {
+        context.getEventLog()
+                .recordEvent(
+                        ClusterError.FEATURE_LEVEL_RAISED,
+                        null,
+                        "Every node supports featureLevel=%s, which is now in use. Earlier releases can no longer join."
+                                .formatted(level));
+    }
+}

@@ -1,0 +1,165 @@
+package io.sentinelsync.cluster.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.sentinelsync.cluster.ClusterSettings;
+import io.sentinelsync.cluster.Liveness;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.placement.NodeHealth;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.rpc.Lane;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Calls the other nodes in turn, a bounded number per tick, so the interval grows with the cluster. No failover waits for
+ * a node that holds no data, so those send and receive few heartbeats.
+ */
+final class HeartbeatLiveness implements Liveness, AutoCloseable {
+    private record Heartbeat(long clusterId, String senderAddress, boolean fromCoordinator) {}
+
+    private static final RpcMethod<Heartbeat, Boolean> HEARTBEAT = new RpcMethod<>(
+            "cluster.heartbeat",
+            Lane.CONTROL,
+            new Codec<>(
+                    (heartbeat, writer) -> writer.writeLong(heartbeat.clusterId())
+                            .writeString(heartbeat.senderAddress())
+                            .writeBoolean(heartbeat.fromCoordinator()),
+                    reader -> new Heartbeat(reader.readLong(), reader.readString(), reader.readBoolean())),
+            RpcMethod.ACKNOWLEDGEMENT);
+    private static final Duration TIMEOUT = Duration.ofMillis(450);
+    private static final long TICK_MILLIS = 100;
+    private static final int MAX_HEARTBEATS_PER_TICK = 20;
+    private static final int MAX_HEARTBEATS_FROM_GATEWAY_PER_TICK = 3;
+
+    private final ClusterSettings settings;
+    private final Rpc rpc;
+    private final ReplicatedMetadata metadata;
+    private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
+    private final ScheduledFuture<?> timer;
+    private long tickCount;
+    private volatile boolean hasReceivedHeartbeat;
+
+    HeartbeatLiveness(ClusterSettings settings, Rpc rpc, ReplicatedMetadata metadata, FoundingGuard foundingGuard) {
+        this.settings = settings;
+        this.rpc = rpc;
+        this.metadata = metadata;
+        timer = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(), this::sendHeartbeats, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        rpc.register(HEARTBEAT, heartbeat -> {
+            hasReceivedHeartbeat = true;
+            long clusterId = metadata.getClusterId();
+            if (clusterId == 0) {
+                // A founder with an empty disk detects here that its cluster exists.
+                metadata.addContact(Address.parse(heartbeat.senderAddress()));
+            } else if (clusterId != heartbeat.clusterId() && heartbeat.clusterId() != 0) {
+                foundingGuard.handleForeignHeartbeat(
+                        Address.parse(heartbeat.senderAddress()), heartbeat.fromCoordinator());
+            }
+            return completedFuture(!timer.isCancelled() && (clusterId == 0 || clusterId == heartbeat.clusterId()));
+        });
+    }
+
+    @Override
+    public boolean isAlive(NodeId nodeId) {
+        if (nodeId.equals(settings.nodeId())) {
+            return true;
+        }
+        Peer peer = peers.get(nodeId);
+        return peer != null
+                ? peer.alive
+                : metadata.getSnapshot()
+                        .get(NodeRecord.TABLE.getKey(nodeId))
+                        .filter(node -> !node.failed())
+                        .isPresent();
+    }
+
+    @Override
+    public boolean awaitsInboundTraffic() {
+        return !hasReceivedHeartbeat
+                && metadata.getSnapshot().list(NodeRecord.TABLE).stream()
+                        .anyMatch(node -> !node.id().equals(settings.nodeId()) && isAlive(node.id()));
+    }
+
+    NodeHealth getHealth(NodeId nodeId) {
+        Peer peer = peers.get(nodeId);
+        if (peer == null) {
+            return isAlive(nodeId) ? NodeHealth.STABLE : NodeHealth.UNREACHABLE;
+        }
+        return peer.getHealth();
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+    }
+
+    private void sendHeartbeats() {
+        tickCount++;
+        List<NodeRecord> nodes = metadata.getSnapshot().list(NodeRecord.TABLE);
+        peers.keySet().retainAll(Set.copyOf(Lists.transform(nodes, NodeRecord::id)));
+        var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString(), metadata.isLeader());
+        callNodes(
+                nodes.stream().filter(NodeRecord::holdsData).toList(),
+                settings.roles().equals(Set.of(Role.GATEWAY))
+                        ? MAX_HEARTBEATS_FROM_GATEWAY_PER_TICK
+                        : MAX_HEARTBEATS_PER_TICK,
+                heartbeat);
+        callNodes(nodes.stream().filter(node -> !node.holdsData()).toList(), 1, heartbeat);
+    }
+
+    private void callNodes(List<NodeRecord> nodes, int maxCount, Heartbeat heartbeat) {
+        for (int offset = 0; offset < Math.min(nodes.size(), maxCount); offset++) {
+            NodeRecord node = nodes.get(Math.floorMod(tickCount * maxCount + offset, nodes.size()));
+            if (!node.id().equals(settings.nodeId())) {
+                Peer peer = peers.computeIfAbsent(node.id(), id -> new Peer(!node.failed()));
+                long sentNanos = System.nanoTime();
+                rpc.call(node.address(), HEARTBEAT, heartbeat, TIMEOUT)
+                        .whenComplete(
+                                (accepted, failure) -> peer.recordOutcome(sentNanos, failure == null && accepted));
+            }
+        }
+    }
+
+    private final class Peer {
+        private volatile boolean alive;
+        private long lastSentNanos = System.nanoTime();
+        private long changedNanos = System.nanoTime() - settings.settleTime().toNanos();
+
+        Peer(boolean alive) {
+            this.alive = alive;
+        }
+
+        /** The most recently sent heartbeat that has an outcome decides. */
+        synchronized void recordOutcome(long sentNanos, boolean answered) {
+            if (sentNanos - lastSentNanos >= 0) {
+                lastSentNanos = sentNanos;
+                changedNanos = answered == alive ? changedNanos : System.nanoTime();
+                alive = answered;
+            }
+        }
+
+        synchronized NodeHealth getHealth() {
+            long elapsedNanos = System.nanoTime() - changedNanos;
+            if (alive) {
+                return elapsedNanos >= settings.settleTime().toNanos() ? NodeHealth.STABLE : NodeHealth.SETTLING;
+            }
+            return elapsedNanos >= settings.replacementTimeout().toNanos()
+                    ? NodeHealth.TIMED_OUT
+                    : NodeHealth.UNREACHABLE;
+        }
+    }
+}

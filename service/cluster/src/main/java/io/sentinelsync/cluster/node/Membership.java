@@ -1,0 +1,91 @@
+package io.sentinelsync.cluster.node;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.sentinelsync.cluster.ClusterSettings;
+import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.raft.Member;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The updates of node records that nodes and operators make. */
+public final class Membership {
+    private Membership() {}
+
+    /** Drains, reactivates or starts to remove a node. The placement controllers do the rest. */
+    public static CompletableFuture<MetadataSnapshot> setLifecycle(
+            Metadata metadata, NodeId nodeId, NodeLifecycle lifecycle) {
+        return metadata.update((snapshot, changes) -> {
+            List<NodeRecord> nodes = snapshot.list(NodeRecord.TABLE);
+            NodeRecord node = snapshot.get(NodeRecord.TABLE.getKey(nodeId))
+                    .orElseThrow(() -> new ServiceException(
+                            ClusterError.NODE_NOT_FOUND,
+                            "nodeId=%s is not one of %s.".formatted(nodeId, Lists.transform(nodes, NodeRecord::id))));
+            if (node.lifecycle() == NodeLifecycle.REMOVING && lifecycle != NodeLifecycle.REMOVING) {
+                throw new ServiceException(
+                        ClusterError.NODE_REMOVAL_REFUSED,
+                        "nodeId=%s is being removed. Remedy: restart it after the removal, and it joins as a new node."
+                                .formatted(nodeId));
+            }
+            for (Role role : Sets.difference(node.roles(), Set.of(Role.GATEWAY))) {
+                if (lifecycle == NodeLifecycle.REMOVING
+                        && nodes.stream()
+                                .noneMatch(other ->
+                                        !other.equals(node) && other.hasRole(role) && !other.needsReplacement())) {
+                    throw new ServiceException(
+                            ClusterError.NODE_REMOVAL_REFUSED,
+                            "nodeId=%s is the last node with role=%s. Remedy: add another first."
+                                    .formatted(nodeId, role));
+                }
+            }
+            changes.put(NodeRecord.TABLE.getKey(nodeId), node.withLifecycle(lifecycle));
+        });
+    }
+
+    /** Adds or refreshes the record of a starting node. The cluster's first registration also records the founders. */
+    static void registerNode(
+            ClusterSettings settings, Address address, MetadataSnapshot snapshot, MetadataChanges changes) {
+        if (snapshot.get(MetadataPlacement.KEY).isEmpty()) {
+            if (!settings.founders().contains(new Member(settings.nodeId(), address))) {
+                throw new ServiceException(ClusterError.METADATA_UNAVAILABLE, "No founder has registered yet.");
+            }
+            changes.put(FeatureLevel.KEY, FeatureLevel.LATEST);
+            changes.put(MetadataPlacement.KEY, new MetadataPlacement(settings.founders(), List.of()));
+            for (Member founder : settings.founders()) {
+                changes.put(
+                        NodeRecord.TABLE.getKey(founder.id()),
+                        NodeRecord.createActive(founder.id(), founder.address(), settings.zone(), Set.of()));
+            }
+        }
+        var record = NodeRecord.createActive(settings.nodeId(), address, settings.zone(), settings.roles());
+        for (NodeRecord existing : snapshot.list(NodeRecord.TABLE)) {
+            boolean isSameId = existing.id().equals(settings.nodeId());
+            if (isSameId != existing.address().equals(address)) {
+                throw new ServiceException(ClusterError.NODE_ID_CONFLICT, """
+                        nodeId=%s at address=%s conflicts with the registered nodeId=%s at address=%s. \
+                        Remedy: give this node a new ID and address, or remove the registered node with \
+                        "sentinel-sync node remove" and start this one when status no longer lists it.\
+                        """.formatted(
+                                settings.nodeId(), address, existing.id(), existing.address()));
+            }
+            if (isSameId) {
+                record = existing.lifecycle() == NodeLifecycle.REMOVING
+                        ? existing.withSupportedFeatureLevel(FeatureLevel.LATEST)
+                        : record.withLifecycle(existing.lifecycle()).withFailed(existing.failed());
+            }
+        }
+        changes.put(NodeRecord.TABLE.getKey(record.id()), record);
+    }
+}

@@ -1,0 +1,169 @@
+package io.sentinelsync.cluster.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.GroupPlacement;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.raft.ReplicatedLog;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Changes the voters and the leader of each Raft group that this node leads to match its placement. Not thread-safe. */
+final class GroupReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupReconciler.class);
+    private static final CompletableFuture<?> NOTHING = completedFuture(null);
+
+    private final ClusterContext context;
+    private final Function<NodeId, NodeHealth> health;
+    private final Map<Long, CompletableFuture<?>> runningSteps = new HashMap<>();
+
+    /** The groups that this node has recently moved to their preferred leader; it waits before it does so again. */
+    private final Cache<Long, Boolean> recentTransfers;
+
+    GroupReconciler(ClusterContext context, Function<NodeId, NodeHealth> health, Duration settleTime) {
+        this.context = context;
+        this.health = health;
+        recentTransfers = CacheBuilder.newBuilder()
+                .expireAfterWrite(settleTime.multipliedBy(2))
+                .build();
+    }
+
+    void reconcileGroups(MetadataSnapshot snapshot) {
+        runningSteps.values().removeIf(CompletableFuture::isDone);
+        snapshot.get(MetadataPlacement.KEY)
+                .ifPresent(placement -> startStep(
+                        MetadataPlacement.GROUP_ID,
+                        log -> reconcileVoters(
+                                        log,
+                                        MetadataPlacement.KEY,
+                                        placement,
+                                        new MetadataPlacement(placement.listTargetVoters(), List.of()))
+                                .orElse(NOTHING)));
+        for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
+            startStep(placement.streamId().value(), log -> reconcileStream(log, placement));
+        }
+    }
+
+    private void startStep(long groupId, Function<ReplicatedLog, CompletableFuture<?>> step) {
+        if (!runningSteps.containsKey(groupId)) {
+            context.getRaftHost()
+                    .findLog(groupId)
+                    .ifPresent(log -> runningSteps.put(groupId, step.apply(log).whenComplete((result, failure) -> {
+                        if (failure != null) {
+                            LOG.info(
+                                    "The placement of group={} is not reached yet: {}",
+                                    Long.toHexString(groupId),
+                                    ServiceException.from(failure).getMessage());
+                        }
+                    })));
+        }
+    }
+
+    private CompletableFuture<?> reconcileStream(ReplicatedLog log, StreamPlacement placement) {
+        MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(placement.streamId());
+        if (log.isLost() && !placement.logLost()) {
+            return replaceRecord(key, placement, placement.withLogLost())
+                    .thenRun(() -> context.getEventLog()
+                            .recordEvent(
+                                    ClusterError.STREAM_LOG_LOST,
+                                    placement.streamId(),
+                                    "Every member has lost the stream's log, so the stream must be rebuilt."));
+        }
+        Optional<CompletableFuture<?>> voterChange =
+                reconcileVoters(log, key, placement, placement.withTargetVotersOnly());
+        if (voterChange.isPresent()) {
+            return voterChange.get();
+        }
+        NodeId preferred = placement.preferredLeader();
+        boolean shouldTransfer = log.isFollowerStable(preferred)
+                && health.apply(preferred) == NodeHealth.STABLE
+                && acceptsPlacement(preferred)
+                && recentTransfers.asMap().putIfAbsent(placement.streamId().value(), true) == null;
+        return shouldTransfer ? log.transferLeadership(preferred) : NOTHING;
+    }
+
+    /** Returns the step that the group needs, if any; the last one replaces {@code placement} with {@code settled}. */
+    private <P extends GroupPlacement> Optional<CompletableFuture<?>> reconcileVoters(
+            ReplicatedLog log, MetadataKey<P> key, P placement, P settled) {
+        if (!log.isLeader()) {
+            return Optional.empty();
+        }
+        List<Member> voters = log.getMembers();
+        List<Member> target = placement.listTargetVoters();
+        boolean isLeaving = !settled.hasMember(context.getNodeId());
+        if (isLeaving || !acceptsPlacement(context.getNodeId())) {
+            Optional<NodeId> successor = target.stream()
+                    .map(Member::id)
+                    .filter(id -> log.isFollowerStable(id) && (isLeaving || acceptsPlacement(id)))
+                    .max(Comparator.comparing(id -> placement instanceof StreamPlacement stream
+                            && stream.preferredLeader().equals(id)));
+            if (successor.isPresent()) {
+                return Optional.of(log.transferLeadership(successor.get()));
+            }
+        }
+        if (isLeaving) {
+            // A leader cannot remove itself, so it adds the new voters, and one of them removes it.
+            List<Member> enlarged =
+                    Stream.concat(voters.stream(), target.stream()).distinct().toList();
+            return voters.containsAll(target)
+                    ? Optional.empty()
+                    : Optional.of(runIfCurrent(key, placement, () -> log.setMembers(enlarged)));
+        }
+        if (placement.equals(settled) && Set.copyOf(voters).equals(Set.copyOf(target))) {
+            return Optional.empty();
+        }
+        // The barrier proves that no later leader has changed the voters, before the leaving members delete their logs.
+        return Optional.of(runIfCurrent(
+                key,
+                placement,
+                () -> log.setMembers(target)
+                        .thenCompose(changed -> log.commitBarrier())
+                        .thenCompose(index -> replaceRecord(key, placement, settled))));
+    }
+
+    private <P, R> CompletableFuture<R> runIfCurrent(
+            MetadataKey<P> key, P placement, Supplier<CompletableFuture<R>> step) {
+        return context.getMetadata()
+                .readLatest()
+                .thenCompose(
+                        latest -> latest.get(key).equals(Optional.of(placement)) ? step.get() : completedFuture(null));
+    }
+
+    private <P> CompletableFuture<MetadataSnapshot> replaceRecord(MetadataKey<P> key, P expected, P replacement) {
+        return context.getMetadata().update((snapshot, changes) -> {
+            if (snapshot.get(key).equals(Optional.of(expected))) {
+                changes.put(key, replacement);
+            }
+        });
+    }
+
+    private boolean acceptsPlacement(NodeId nodeId) {
+        return context.getMetadata()
+                .getSnapshot()
+                .get(NodeRecord.TABLE.getKey(nodeId))
+                .filter(NodeRecord::acceptsPlacement)
+                .isPresent();
+    }
+}

@@ -1,0 +1,217 @@
+package io.sentinelsync.cluster.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.GroupPlacement;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.SpoolPlacement;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the next step from the metadata and the nodes' health toward the intended placement. No I/O or clock. */
+final class PlacementPlanner {
+    record Event(ClusterError code, @Nullable StreamId streamId, String message) {}
+
+    private static final int STREAM_GROUP_SIZE = 3;
+    private static final int METADATA_GROUP_SIZE = 5;
+    private static final int SPOOL_COUNT = 3;
+
+    private final MetadataSnapshot snapshot;
+    private final Function<NodeId, NodeHealth> health;
+    private final MetadataChanges changes;
+    private final Map<NodeId, NodeRecord> nodes;
+    private final List<Event> events = new ArrayList<>();
+
+    private PlacementPlanner(MetadataSnapshot snapshot, Function<NodeId, NodeHealth> health, MetadataChanges changes) {
+        this.snapshot = snapshot;
+        this.health = health;
+        this.changes = changes;
+        nodes = Maps.uniqueIndex(snapshot.list(NodeRecord.TABLE), NodeRecord::id);
+    }
+
+    /** Adds the step to {@code changes}, which stay empty once the placement is as intended, and returns its events. */
+    static List<Event> planStep(
+            MetadataSnapshot snapshot, Function<NodeId, NodeHealth> health, MetadataChanges changes) {
+        var planner = new PlacementPlanner(snapshot, health, changes);
+        planner.nodes.values().forEach(planner::planNode);
+        snapshot.get(MetadataPlacement.KEY).ifPresent(planner::planMetadataGroup);
+        snapshot.get(SpoolPlacement.KEY).ifPresent(planner::planSpools);
+        planner.planLeaders(planner.planStreamGroups());
+        return planner.events;
+    }
+
+    private void planNode(NodeRecord node) {
+        MetadataKey<NodeRecord> key = NodeRecord.TABLE.getKey(node.id());
+        boolean isInUse = node.hasRole(Role.STORAGE)
+                || SpoolPlacement.readFrom(snapshot).hasMember(node.id())
+                || Stream.<GroupPlacement>concat(
+                                snapshot.list(StreamPlacement.TABLE).stream(),
+                                snapshot.get(MetadataPlacement.KEY).stream())
+                        .anyMatch(group -> group.hasMember(node.id()));
+        if (node.lifecycle() == NodeLifecycle.REMOVING && !isInUse) {
+            changes.remove(key);
+            addNodeEvent(
+                    ClusterError.NODE_REMOVED, node, "holds no data any more and has been removed; it can be stopped");
+        } else if (!node.failed() && health.apply(node.id()) == NodeHealth.TIMED_OUT) {
+            changes.put(key, node.withFailed(true));
+            addNodeEvent(
+                    ClusterError.NODE_FAILED,
+                    node,
+                    "has been unreachable for the replacement timeout; its data moves to other nodes");
+        } else if (node.failed() && health.apply(node.id()) == NodeHealth.STABLE) {
+            changes.put(key, node.withFailed(false));
+            addNodeEvent(ClusterError.NODE_RECOVERED, node, "is reachable again");
+        }
+    }
+
+    private void planMetadataGroup(MetadataPlacement placement) {
+        planSingleGroup(placement, NodeRecord::holdsData, METADATA_GROUP_SIZE)
+                .ifPresent(plan -> putIfChanged(
+                        MetadataPlacement.KEY, new MetadataPlacement(plan.members(), plan.leavingMembers())));
+    }
+
+    private void planSpools(SpoolPlacement current) {
+        // A leaving spool can hand nothing over if its node is unreachable or has stopped being a replicator.
+        SpoolPlacement placement =
+                current.dropLeavingMembers(id -> !health.apply(id).isReachable()
+                        || !nodes.containsKey(id)
+                        || !nodes.get(id).hasRole(Role.REPLICATOR));
+        planSingleGroup(placement, node -> node.hasRole(Role.REPLICATOR), SPOOL_COUNT)
+                .ifPresent(plan ->
+                        putIfChanged(SpoolPlacement.KEY, new SpoolPlacement(plan.members(), plan.leavingMembers())));
+    }
+
+    /** Plans the only group of its kind, unless the roles of a founder are still unknown. */
+    private Optional<MemberPlanner.Plan> planSingleGroup(
+            GroupPlacement placement, Predicate<NodeRecord> hasRole, int groupSize) {
+        if (nodes.values().stream().anyMatch(NodeRecord::awaitsRegistration)) {
+            return Optional.empty();
+        }
+        var planner = new MemberPlanner(nodes, health, hasRole, groupSize, List.of(placement));
+        MemberPlanner.Plan plan = planner.repairGroup(placement);
+        return Optional.of(
+                plan.leavingMembers().isEmpty() ? planner.rebalanceGroup(plan).orElse(plan) : plan);
+    }
+
+    private List<StreamPlacement> planStreamGroups() {
+        List<StreamPlacement> placements = new ArrayList<>();
+        for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
+            if (snapshot.get(StreamRecord.TABLE.getKey(placement.streamId())).isPresent()) {
+                placements.add(placement);
+            } else {
+                changes.remove(StreamPlacement.TABLE.getKey(placement.streamId()));
+            }
+        }
+        var planner =
+                new MemberPlanner(nodes, health, node -> node.hasRole(Role.REPLICATOR), STREAM_GROUP_SIZE, placements);
+        placements.replaceAll(placement -> detectLostQuorum(placement).withMembers(planner.repairGroup(placement)));
+        for (StreamRecord stream : snapshot.list(StreamRecord.TABLE)) {
+            if (snapshot.get(StreamPlacement.TABLE.getKey(stream.id())).isEmpty()) {
+                List<Member> founders = planner.repairGroup(new MemberPlanner.Plan(List.of(), List.of()))
+                        .members();
+                if (!founders.isEmpty()) {
+                    placements.add(StreamPlacement.createFounding(stream.id(), founders));
+                }
+            }
+        }
+        // An optional move copies a document index, so only one runs at a time.
+        if (placements.stream()
+                .allMatch(placement -> placement.leavingMembers().isEmpty()
+                        && placement.foundingMembers().isEmpty())) {
+            for (int index = 0; index < placements.size(); index++) {
+                Optional<MemberPlanner.Plan> move = planner.rebalanceGroup(placements.get(index));
+                if (move.isPresent()) {
+                    placements.set(index, placements.get(index).withMembers(move.get()));
+                    break;
+                }
+            }
+        }
+        return placements;
+    }
+
+    /** Treats a group as lost once the operator has removed so many unreachable members that it has no majority. */
+    private StreamPlacement detectLostQuorum(StreamPlacement placement) {
+        long removedCount = nodes.values().stream()
+                .filter(node ->
+                        placement.hasMember(node.id()) && node.lifecycle() == NodeLifecycle.REMOVING && node.failed())
+                .count();
+        if (placement.logLost()
+                || 2 * removedCount
+                        < Math.min(STREAM_GROUP_SIZE, placement.members().size())) {
+            return placement;
+        }
+        events.add(new Event(
+                ClusterError.STREAM_LOG_LOST,
+                placement.streamId(),
+                "%d members of the stream's log failed and were removed, so the stream must be rebuilt."
+                        .formatted(removedCount)));
+        return placement.withLogLost();
+    }
+
+    private void planLeaders(List<StreamPlacement> placements) {
+        var planner =
+                new LeaderPlanner(id -> nodes.containsKey(id) ? nodes.get(id).zone() : "");
+        for (StreamPlacement placement : placements) {
+            List<NodeId> voters =
+                    placement.listTargetVoters().stream().map(Member::id).toList();
+            List<NodeId> active = preferMatching(
+                    voters, id -> nodes.containsKey(id) && nodes.get(id).acceptsPlacement());
+            Predicate<NodeId> isStable = id -> health.apply(id) == NodeHealth.STABLE;
+            boolean isNew = snapshot.get(StreamPlacement.TABLE.getKey(placement.streamId()))
+                    .isEmpty();
+            // A briefly unreachable node stays preferred: moving its streams twice would cost a second interruption.
+            if (!isNew && active.contains(placement.preferredLeader())) {
+                planner.addStream(
+                        placement.streamId(),
+                        placement.preferredLeader(),
+                        active.stream().filter(isStable).toList());
+            } else {
+                planner.addStream(
+                        placement.streamId(),
+                        null,
+                        preferMatching(
+                                preferMatching(active, id -> health.apply(id).isReachable()), isStable));
+            }
+        }
+        Map<StreamId, NodeId> leaders = planner.planLeaders();
+        for (StreamPlacement placement : placements) {
+            putIfChanged(
+                    StreamPlacement.TABLE.getKey(placement.streamId()),
+                    placement.withPreferredLeader(requireNonNull(leaders.get(placement.streamId()))));
+        }
+    }
+
+    private static List<NodeId> preferMatching(List<NodeId> ids, Predicate<NodeId> predicate) {
+        List<NodeId> matching = ids.stream().filter(predicate).toList();
+        return matching.isEmpty() ? ids : matching;
+    }
+
+    private <T> void putIfChanged(MetadataKey<T> key, T value) {
+        if (!snapshot.get(key).equals(Optional.of(value))) {
+            changes.put(key, value);
+        }
+    }
+
+    private void addNodeEvent(ClusterError code, NodeRecord node, String predicate) {
+        events.add(new Event(code, null, "nodeId=%s %s.".formatted(node.id(), predicate)));
+    }
+}

@@ -1,0 +1,175 @@
+package io.sentinelsync.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.node.ClusterNode;
+import io.sentinelsync.cluster.node.Membership;
+import io.sentinelsync.cluster.node.TestCluster;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.ListStateMachine;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.raft.ReplicatedLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class PlacementControllerTest {
+    private static final List<StreamId> STREAM_IDS = List.of(new StreamId(1), new StreamId(2), new StreamId(3));
+    private static final Bytes ENTRY = Bytes.fromUtf8("entry");
+
+    private final Map<ReplicatedLog, ListStateMachine> states = new ConcurrentHashMap<>();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void growsFromOneNodeThenRemovesTheFounder() {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            createStreams(cluster);
+            followPlacements(cluster, cluster.addNode());
+            followPlacements(cluster, cluster.addNode());
+            awaitMembers(cluster, 0, 1, 2);
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> cluster.listNodes().stream()
+                            .allMatch(node -> listLogs(node)
+                                            .filter(ReplicatedLog::isLeader)
+                                            .count()
+                                    == 1));
+
+            followPlacements(cluster, cluster.addNode());
+            Metadata metadata = cluster.getNode(3).getMetadata();
+            MetadataKey<NodeRecord> founderKey = NodeRecord.TABLE.getKey("n0");
+            Membership.setLifecycle(metadata, new NodeId("n0"), NodeLifecycle.REMOVING)
+                    .join();
+            metadata.update((snapshot, changes) -> changes.put(
+                            founderKey, snapshot.get(founderKey).orElseThrow().withoutRole(Role.STORAGE)))
+                    .join();
+            awaitMembers(cluster, 1, 2, 3);
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> metadata.getSnapshot().get(founderKey).isEmpty()
+                            && cluster.getNode(0)
+                                    .getRaftHost()
+                                    .listStoredGroups()
+                                    .isEmpty());
+        }
+    }
+
+    @Test
+    void replacesDeadNodeAfterTimeout() {
+        try (var cluster = TestCluster.start(directory, 3, Duration.ofSeconds(2))) {
+            createStreams(cluster);
+            awaitMembers(cluster, 0, 1, 2);
+            cluster.stopNodes(0);
+            followPlacements(cluster, cluster.addNode());
+            awaitMembers(cluster, 1, 2, 3);
+            await().untilAsserted(() -> assertThat(
+                            cluster.getNode(3).getMetadata().getSnapshot().list(ClusterEvent.TABLE))
+                    .map(ClusterEvent::code)
+                    .contains("NODE_FAILED"));
+        }
+    }
+
+    @Test
+    void reportsLogThatEveryMemberHasLostInsteadOfFoundingItAgain() {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            createStreams(cluster);
+            awaitMembers(cluster, 0);
+            cluster.stopNodes(0);
+            cluster.startNodes(0);
+            cluster.getNode(0).getRaftHost().deleteLog(1);
+            followPlacements(cluster, 0);
+            await().atMost(TestCluster.TIMEOUT)
+                    .untilAsserted(() -> assertThat(cluster.getNode(0)
+                                    .getMetadata()
+                                    .getSnapshot()
+                                    .list(StreamPlacement.TABLE))
+                            .map(StreamPlacement::logLost)
+                            .containsExactly(true, false, false));
+        }
+    }
+
+    /** Creates the streams and commits {@link #ENTRY} to each. */
+    private void createStreams(TestCluster cluster) {
+        IntStream.range(0, cluster.listNodes().size()).forEach(index -> followPlacements(cluster, index));
+        cluster.getNode(0)
+                .getMetadata()
+                .update((snapshot, changes) -> STREAM_IDS.forEach(
+                        id -> changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "rules", 1, "", false))))
+                .join();
+        for (StreamId id : STREAM_IDS) {
+            await().atMost(TestCluster.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> cluster.listNodes().stream()
+                            .flatMap(node -> node.getRaftHost().findLog(id.value()).stream())
+                            .filter(ReplicatedLog::isLeader)
+                            .findAny()
+                            .orElseThrow()
+                            .append(ENTRY)
+                            .join());
+        }
+    }
+
+    /** Opens and deletes logs as a replicator does. */
+    private void followPlacements(TestCluster cluster, int index) {
+        ClusterNode node = cluster.getNode(index);
+        node.getMetadata().subscribe(snapshot -> {
+            for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
+                long groupId = placement.streamId().value();
+                if (!placement.hasMember(node.getNodeId())) {
+                    node.getRaftHost().deleteLog(groupId);
+                } else if (node.getRaftHost().findLog(groupId).isEmpty()) {
+                    try {
+                        var state = new ListStateMachine(
+                                cluster.getDataDirectory(index).resolve("state-" + groupId));
+                        states.put(placement.openLog(node.getRaftHost(), node.getNodeId(), state), state);
+                    } catch (IOException e) {
+                        node.reportFatalError(e);
+                    }
+                }
+            }
+        });
+    }
+
+    private void awaitMembers(TestCluster cluster, int... indexes) {
+        List<ClusterNode> nodes =
+                Arrays.stream(indexes).mapToObj(cluster::getNode).toList();
+        await().atMost(TestCluster.TIMEOUT)
+                .untilAsserted(() -> assertThat(nodes).allSatisfy(node -> {
+                    assertThat(node.getMetadata().getSnapshot().list(StreamPlacement.TABLE))
+                            .allMatch(placement -> placement.equals(placement.withTargetVotersOnly()));
+                    assertThat(listLogs(node)).hasSameSizeAs(STREAM_IDS).allSatisfy(log -> {
+                        assertThat(log.getMembers())
+                                .map(Member::id)
+                                .isEqualTo(Lists.transform(nodes, ClusterNode::getNodeId));
+                        assertThat(states.get(log).getHashes()).contains(ENTRY.computeHash());
+                    });
+                }));
+    }
+
+    private static Stream<ReplicatedLog> listLogs(ClusterNode node) {
+        return STREAM_IDS.stream().flatMap(id -> node.getRaftHost().findLog(id.value()).stream());
+    }
+}

@@ -1,0 +1,50 @@
+package io.sentinelsync.control.migration;
+
+import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps checkpoint IDs rising when stream logs are deleted or lost (I7). Those logs are the only durable record of how
+ * far the sentinel has counted, so without them no stream would notice a restore of the source within the same epoch.
+ */
+final class CheckpointFloors {
+    private CheckpointFloors() {}
+
+    /**
+     * Makes every later rule set start above the checkpoints of {@code deletedStreams}. They are fenced instead of read,
+     * because they can lack a quorum and can publish until their leaders learn of the deletion.
+     */
+    static void recordDeletion(MetadataSnapshot snapshot, Set<StreamRecord> deletedStreams, MetadataChanges changes) {
+        if (!replaceEpochIfNoLogRemains(snapshot, deletedStreams, changes)) {
+            List<StreamId> streamIds =
+                    deletedStreams.stream().map(StreamRecord::id).toList();
+            DeletedCheckpoints.raiseHighestId(
+                    SentinelEpoch.fenceStreams(streamIds, snapshot, changes), snapshot, changes);
+        }
+    }
+
+    /**
+     * Starts a new epoch if no stream outside {@code deletedStreams} has a log, and returns whether it did. The epoch is above every issued counter,
+     * and no stream is left that would have to re-snapshot for it.
+     */
+    static boolean replaceEpochIfNoLogRemains(
+            MetadataSnapshot snapshot, Set<StreamRecord> deletedStreams, MetadataChanges changes) {
+        SentinelEpoch epoch = SentinelEpoch.readFrom(snapshot);
+        if (epoch.installed()
+                && snapshot.list(StreamRecord.TABLE).stream()
+                        .allMatch(stream -> deletedStreams.contains(stream)
+                                || StreamLoss.readFrom(snapshot, stream.id()) == StreamLoss.LOG)) {
+            changes.put(SentinelEpoch.KEY, epoch.createSuccessor(0, 0));
+            DeletedCheckpoints.raiseHighestId(CheckpointIds.fromCounter(epoch.ceiling()), snapshot, changes);
+            return true;
+        }
+        return false;
+    }
+}

@@ -1,0 +1,68 @@
+package io.sentinelsync.control.migration;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.replicator.service.ReplicatorClient;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.sentinel.service.DataLossCheck;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.Source;
+import java.util.Optional;
+
+/** Compares what each stream has replicated with what its collections hold now. */
+public final class EmptySourceCheck implements DataLossCheck {
+    private final ClusterContext context;
+    private final Source source;
+
+    public EmptySourceCheck(ClusterContext context, Source source) {
+        this.context = context;
+        this.source = source;
+    }
+
+    /** A stream that cannot be compared, for example because it has no leader yet, fails the check unless another has its rows. */
+    @Override
+    public Optional<String> findDataLoss() {
+        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        RuntimeException failure = null;
+        boolean hasIntactStream = false;
+        for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
+            try {
+                long replicatedCount = StreamLoss.readFrom(metadata, stream.id()) == StreamLoss.LOG
+                        ? 0
+                        : countReplicatedDocuments(stream);
+                long sourceCount = replicatedCount == 0 ? 0 : countSourceDocuments(stream);
+                if (2 * sourceCount < replicatedCount) {
+                    return Optional.of("ruleSet=%s had replicated at least %d documents, and its collections held %d."
+                            .formatted(stream.ruleSet(), replicatedCount, sourceCount));
+                }
+                hasIntactStream |= replicatedCount > 0;
+            } catch (RuntimeException e) {
+                failure = e;
+            }
+        }
+        if (failure != null && !hasIntactStream) {
+            throw failure;
+        }
+        return Optional.empty();
+    }
+
+    /** One document can have rows in several tables, so only the largest table gives a lower bound. */
+    private long countReplicatedDocuments(StreamRecord stream) {
+        return new ReplicatorClient(context)
+                .estimateRowCounts(stream.id()).join().values().stream()
+                        .max(Long::compare)
+                        .orElse(0L);
+    }
+
+    private long countSourceDocuments(StreamRecord stream) {
+        SyncRules rules = RulesCompiler.compileRules(stream.rulesText(), stream.ruleSet(), SyncRules.ANY_DATABASE);
+        return source
+                .listCollections(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))
+                .collections()
+                .stream()
+                .mapToLong(collection -> source.estimateDocumentCount(collection.name()))
+                .sum();
+    }
+}

@@ -1,0 +1,164 @@
+package io.sentinelsync.control.migration;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.service.ReplicatorClient;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import io.sentinelsync.stream.feed.Feeds;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** On the coordinator, observes streams and commits each step of {@link MigrationPlanner}. */
+public final class MigrationController implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MigrationController.class);
+    private static final long TICK_MILLIS = 250;
+
+    private final ClusterContext context;
+    private final Feeds feeds;
+    private final StreamComparison comparison;
+    private final SecureRandom random = new SecureRandom();
+    private final Map<Set<StreamRecord>, MigrationPlanner> planners = new HashMap<>();
+    private final ScheduledExecutorService executor =
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("migration"));
+    private final ExecutorService comparisonExecutor =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("deployment-check"));
+
+    public MigrationController(ClusterContext context, Feeds feeds, StreamComparison comparison) {
+        this.comparison = comparison;
+        this.context = context;
+        this.feeds = feeds;
+        PeriodicTasks.scheduleTask(executor, this::advanceRuleSets, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        comparisonExecutor.shutdownNow();
+    }
+
+    private void advanceRuleSets() {
+        List<RuleSetState> ruleSets = context.isCoordinator()
+                ? RuleSetState.listIn(context.getMetadata().getSnapshot())
+                : List.of();
+        planners.keySet()
+                .retainAll(ruleSets.stream().map(RuleSetState::listStreams).toList());
+        for (RuleSetState state : ruleSets) {
+            try {
+                advanceRuleSet(state);
+            } catch (RuntimeException e) {
+                LOG.warn(
+                        "Retrying a migration step of ruleSet={}: {}",
+                        state.getName(),
+                        ServiceException.from(e).getMessage());
+            }
+        }
+    }
+
+    private void advanceRuleSet(RuleSetState state) {
+        RuleSetState next = planners.computeIfAbsent(
+                        state.listStreams(),
+                        streams -> new MigrationPlanner(
+                                () -> StreamId.generate(random),
+                                new DeploymentCheck(this::startComparison)::pollHoldReasons))
+                .planStep(state, stream -> observeStream(stream, state.candidate() != null), TICK_MILLIS / 1000.0);
+        if (next.equals(state)) {
+            return;
+        }
+        MetadataSnapshot result = context.getMetadata()
+                .update((snapshot, changes) -> {
+                    if (RuleSetState.findIn(snapshot, state.getName()).equals(Optional.of(state))) {
+                        next.writeTo(snapshot, changes);
+                    }
+                })
+                .join();
+        if (RuleSetState.findIn(result, state.getName()).equals(Optional.of(next))) {
+            recordEvents(state, next, result);
+        }
+    }
+
+    private CompletableFuture<List<String>> startComparison(StreamRecord active, StreamRecord candidate) {
+        return CompletableFuture.supplyAsync(() -> comparison.listHoldReasons(active, candidate), comparisonExecutor);
+    }
+
+    private void recordEvents(RuleSetState previous, RuleSetState next, MetadataSnapshot result) {
+        if (previous.candidate() == null && next.candidate() != null) {
+            context.getEventLog()
+                    .recordEvent(
+                            ServerError.STREAM_REBUILT,
+                            previous.active().id(),
+                            "Every copy of some data of ruleSet=%s is lost. Rebuilding it from the source as streamId=%s."
+                                    .formatted(
+                                            previous.getName(),
+                                            next.candidate().stream().id()));
+        }
+        String holdReason = next.getHoldReason();
+        if (holdReason != null && previous.getHoldReason() == null) {
+            context.getEventLog()
+                    .recordEvent(
+                            ServerError.DEPLOYMENT_HELD, next.getLatestVersion().id(), holdReason);
+        }
+        previous.listStreams().stream()
+                .filter(stream ->
+                        result.get(StreamRecord.TABLE.getKey(stream.id())).isEmpty())
+                .forEach(stream -> context.getEventLog()
+                        .recordEvent(
+                                ServerError.STREAM_RETIRED,
+                                stream.id(),
+                                "Retired version=%d of ruleSet=%s.".formatted(stream.version(), stream.ruleSet())));
+    }
+
+    private StreamHealth observeStream(StreamRecord stream, boolean isMigrating) {
+        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        StreamLoss loss = StreamLoss.readFrom(metadata, stream.id());
+        boolean isLost = loss != StreamLoss.NONE;
+        if (stream.sealRequested()) {
+            return new StreamHealth(
+                    false,
+                    isLost,
+                    // A stream without a log cannot be sealed, but it publishes nothing more either.
+                    loss == StreamLoss.LOG ? fenceLostStream(stream.id()) : readFinalCheckpointId(stream.id()));
+        }
+        return new StreamHealth(isMigrating && !isLost && isCurrent(stream.id()), isLost, OptionalLong.empty());
+    }
+
+    private boolean isCurrent(StreamId streamId) {
+        StreamStatus status = new ReplicatorClient(context).getStatus(streamId).join();
+        return status.state() == StreamState.STREAMING
+                && status.checkpointId() > 0
+                && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS;
+    }
+
+    private OptionalLong fenceLostStream(StreamId streamId) {
+        MetadataSnapshot fenced = context.getMetadata()
+                .update((snapshot, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes))
+                .join();
+        return SentinelEpoch.readFrom(fenced).findMaxCheckpointId(streamId);
+    }
+
+    private OptionalLong readFinalCheckpointId(StreamId streamId) {
+        StreamHead head = feeds.readLatestHead(streamId).join();
+        return head.state() == StreamState.RETIRED ? OptionalLong.of(head.checkpointId()) : OptionalLong.empty();
+    }
+}

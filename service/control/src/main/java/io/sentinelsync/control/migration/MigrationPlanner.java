@@ -1,0 +1,159 @@
+package io.sentinelsync.control.migration;
+
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.control.migration.Migration.Deployment;
+import io.sentinelsync.control.migration.RuleSetState.Candidate;
+import io.sentinelsync.core.StreamId;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Advances one rule set's migration: move users, seal the unused stream, drop it. Time only paces these steps, so a
+ * new coordinator can start with a new planner. Not thread-safe.
+ */
+final class MigrationPlanner {
+    /**
+     * What the controller observed of a stream.
+     *
+     * @param isCurrent it publishes checkpoints with little lag
+     * @param isLost its log or one of its partitions has no copy left
+     * @param finalCheckpointId once it can publish no more, a bound on its checkpoint IDs
+     */
+    record StreamHealth(boolean isCurrent, boolean isLost, OptionalLong finalCheckpointId) {}
+
+    /** Moves fast, because the tablets of a lost stream receive nothing. */
+    private static final Migration.Pace REBUILD_PACE = new Migration.Pace(5, 0);
+
+    private static final int ROLLBACK_WINDOW_STEP_COUNT = 60;
+
+    private final Supplier<StreamId> streamIds;
+    private final Function<RuleSetState, Optional<List<String>>> holdCheck;
+    private double permilleCredit;
+    private double secondsAtTarget;
+    private boolean passedCheck;
+    private boolean passedCheckForMove;
+
+    /** {@code holdCheck} returns the reasons to hold the migration, or nothing while they are unknown. */
+    MigrationPlanner(Supplier<StreamId> streamIds, Function<RuleSetState, Optional<List<String>>> holdCheck) {
+        this.holdCheck = holdCheck;
+        this.streamIds = streamIds;
+    }
+
+    /** Returns the next state, given the {@code elapsedSeconds} since the previous call. */
+    RuleSetState planStep(RuleSetState state, Function<StreamRecord, StreamHealth> health, double elapsedSeconds) {
+        Candidate candidate = state.candidate();
+        StreamHealth activeHealth = health.apply(state.active());
+        if (candidate == null) {
+            return activeHealth.isLost() ? state.startMigration(createRebuild(state.active())) : state;
+        }
+        Migration migration = candidate.migration();
+        StreamHealth candidateHealth = health.apply(candidate.stream());
+        if (state.isSealing()) {
+            boolean promotes = state.active().sealRequested();
+            OptionalLong finalId = (promotes ? activeHealth : candidateHealth).finalCheckpointId();
+            return finalId.isEmpty()
+                    ? state
+                    : endMigration(
+                            state.withActive(promotes ? candidate.stream() : state.active()),
+                            migration,
+                            finalId.getAsLong());
+        }
+        boolean hasLoss = activeHealth.isLost() || candidateHealth.isLost();
+        Migration required = hasLoss ? redirectAfterLoss(state, candidate, candidateHealth.isLost()) : migration;
+        if (!required.equals(migration) || migration.paused()) {
+            return state.withCandidate(candidate.withMigration(required));
+        }
+        int distance = migration.targetPermille() - candidate.permille();
+        boolean movesForward = distance > 0 || migration.targetPermille() == RuleSetRecord.ALL_USERS_PERMILLE;
+        if (migration.retiresUnused() && !movesForward && candidate.highestPermille() == 0) {
+            return endMigration(state, migration, 0);
+        }
+        if (candidate.highestPermille() == 0 && state.getHoldReason() != null) {
+            return state;
+        }
+        // A manual migration is checked early, so that the status reports a fault, and again before its first move.
+        boolean needsCheck = !passedCheck || (distance > 0 && !passedCheckForMove);
+        if (candidate.highestPermille() == 0 && !migration.confirmed() && needsCheck) {
+            if (!candidateHealth.isCurrent()) {
+                return state;
+            }
+            Optional<List<String>> reasons = holdCheck.apply(state);
+            if (reasons.isEmpty()) {
+                return state;
+            }
+            if (!reasons.get().isEmpty()) {
+                return state.withCandidate(candidate.withMigration(
+                        migration.withHold(RuleSetMessages.formatHold(state.getName(), reasons.get()))));
+            }
+            passedCheck = true;
+            passedCheckForMove = distance > 0;
+        }
+        if (!(movesForward ? candidateHealth.isCurrent() : activeHealth.isCurrent() || hasLoss)) {
+            return state;
+        }
+        if (distance != 0) {
+            return state.withCandidate(moveUsers(candidate, distance, elapsedSeconds));
+        }
+        secondsAtTarget += elapsedSeconds;
+        if (!migration.retiresUnused()) {
+            return state;
+        }
+        double windowSeconds = migration.pace().retireAfterSeconds();
+        if (movesForward && secondsAtTarget < windowSeconds) {
+            return state.withCandidate(
+                    candidate.withMigration(migration.withRollbackSeconds(computeRollbackSeconds(windowSeconds))));
+        }
+        return movesForward
+                ? state.withActive(state.active().withSealRequested())
+                : state.withCandidate(candidate.withSealRequested());
+    }
+
+    /** Rounds down to a sixtieth of the window, so that a window of any length costs few metadata updates. */
+    private long computeRollbackSeconds(double windowSeconds) {
+        long stepSeconds = Math.max(1, (long) windowSeconds / ROLLBACK_WINDOW_STEP_COUNT);
+        return (long) (windowSeconds - secondsAtTarget) / stepSeconds * stepSeconds;
+    }
+
+    /** A loss never promotes rules that the operator holds back: that migration is aborted and the active rules stay. */
+    private Migration redirectAfterLoss(RuleSetState state, Candidate candidate, boolean isCandidateLost) {
+        Migration migration = candidate.migration();
+        boolean promotes = state.promotesCandidate();
+        if (promotes && !isCandidateLost) {
+            return migration.withPace(REBUILD_PACE);
+        }
+        Migration aborted = migration.withTarget(0, true).withPace(REBUILD_PACE);
+        return promotes && migration.queued() == null ? aborted.withQueued(createRebuild(candidate.stream())) : aborted;
+    }
+
+    private Candidate moveUsers(Candidate candidate, int distance, double elapsedSeconds) {
+        secondsAtTarget = 0;
+        permilleCredit += RuleSetRecord.ALL_USERS_PERMILLE
+                * elapsedSeconds
+                / Math.max(elapsedSeconds, candidate.migration().pace().migrationSeconds());
+        int step = Math.min(Math.abs(distance), (int) permilleCredit);
+        permilleCredit %= 1;
+        return candidate.withPermille(candidate.permille() + Integer.signum(distance) * step);
+    }
+
+    private static RuleSetState endMigration(RuleSetState state, Migration migration, long finalCheckpointId) {
+        // Once no deployment is left to abort, an applied change of the token policy is final too.
+        var ended = new RuleSetState(
+                state.tokenPolicy(),
+                state.active(),
+                null,
+                Math.max(state.floorCheckpointId(), finalCheckpointId),
+                migration.queued() == null ? state.getHeldPolicyChange() : state.policyChange());
+        return migration.queued() == null ? ended : ended.startMigration(migration.queued());
+    }
+
+    private Deployment createRebuild(StreamRecord lost) {
+        return new Deployment(
+                new StreamRecord(streamIds.get(), lost.ruleSet(), lost.version() + 1, lost.rulesText(), false),
+                false,
+                REBUILD_PACE);
+    }
+}

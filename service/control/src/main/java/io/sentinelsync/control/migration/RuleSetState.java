@@ -1,0 +1,231 @@
+package io.sentinelsync.control.migration;
+
+import com.google.common.collect.Sets;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.migration.Migration.Deployment;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The metadata of one rule set as an immutable value, with its transitions. */
+public record RuleSetState(
+        TokenPolicy tokenPolicy,
+        StreamRecord active,
+        @Nullable Candidate candidate,
+        long floorCheckpointId,
+        @Nullable TokenPolicyChange policyChange) {
+    public RuleSetState(
+            TokenPolicy tokenPolicy, StreamRecord active, @Nullable Candidate candidate, long floorCheckpointId) {
+        this(tokenPolicy, active, candidate, floorCheckpointId, null);
+    }
+
+    /** The stream that a migration moves users to; the shares are those of {@link RuleSetRecord}. */
+    public record Candidate(StreamRecord stream, int permille, int highestPermille, Migration migration) {
+        /** Returns whether the operator has withdrawn this version from all users, as opposed to not having moved any yet. */
+        public boolean isRolledBack() {
+            return migration.targetPermille() == 0
+                    && (highestPermille > 0 || migration.rolledBack() || migration.retiresUnused());
+        }
+
+        /** Returns the least time for which the old version is kept from now or, if later, from the last user's move. */
+        public long getRollbackSeconds() {
+            Long remainingSeconds = migration.rollbackSeconds();
+            return remainingSeconds == null ? (long) migration.pace().retireAfterSeconds() : remainingSeconds;
+        }
+
+        Candidate withMigration(Migration newMigration) {
+            return new Candidate(stream, permille, highestPermille, newMigration);
+        }
+
+        Candidate withPermille(int newPermille) {
+            return new Candidate(stream, newPermille, Math.max(highestPermille, newPermille), migration);
+        }
+
+        Candidate withSealRequested() {
+            return new Candidate(stream.withSealRequested(), permille, highestPermille, migration);
+        }
+    }
+
+    public static Optional<RuleSetState> findIn(MetadataSnapshot snapshot, String name) {
+        return snapshot.get(RuleSetRecord.TABLE.getKey(name)).map(routing -> {
+            StreamId candidateId = routing.candidateStream();
+            Candidate candidate = candidateId == null
+                    ? null
+                    : new Candidate(
+                            snapshot.get(StreamRecord.TABLE.getKey(candidateId)).orElseThrow(),
+                            routing.candidatePermille(),
+                            routing.highestPermille(),
+                            snapshot.get(Migration.TABLE.getKey(name)).orElseThrow());
+            return new RuleSetState(
+                    routing.tokenPolicy(),
+                    snapshot.get(StreamRecord.TABLE.getKey(routing.activeStream()))
+                            .orElseThrow(),
+                    candidate,
+                    routing.floorCheckpointId(),
+                    // A node of an earlier release changes the policy without updating this record.
+                    snapshot.get(TokenPolicyChange.TABLE.getKey(name))
+                            .filter(change -> change.getEffectivePolicy().equals(routing.tokenPolicy()))
+                            .orElse(null));
+        });
+    }
+
+    public static List<RuleSetState> listIn(MetadataSnapshot snapshot) {
+        return snapshot.list(RuleSetRecord.TABLE).stream()
+                .flatMap(routing -> findIn(snapshot, routing.name()).stream())
+                .toList();
+    }
+
+    public String getName() {
+        return active.ruleSet();
+    }
+
+    /** Returns the most recently deployed version that is not being discarded. */
+    public StreamRecord getLatestVersion() {
+        if (candidate == null) {
+            return active;
+        }
+        Migration migration = candidate.migration();
+        if (migration.queued() != null) {
+            return migration.queued().stream();
+        }
+        return migration.discardsCandidate() ? active : candidate.stream();
+    }
+
+    /** Returns why no user moves to the candidate: its own hold, or that of the token policy that was deployed with it. */
+    public @Nullable String getHoldReason() {
+        if (candidate == null) {
+            return null;
+        }
+        return isHeldByTokenPolicy()
+                ? getTokenPolicyHoldReason()
+                : candidate.migration().holdReason();
+    }
+
+    public @Nullable String getTokenPolicyHoldReason() {
+        return policyChange == null ? null : policyChange.holdReason();
+    }
+
+    @Nullable
+    TokenPolicyChange getHeldPolicyChange() {
+        return getTokenPolicyHoldReason() == null ? null : policyChange;
+    }
+
+    /** Returns whether the candidate was deployed with a change of the token policy that is held. */
+    public boolean isHeldByTokenPolicy() {
+        TokenPolicyChange held = getHeldPolicyChange();
+        return held != null && candidate != null && candidate.stream().id().equals(held.streamId());
+    }
+
+    /** Returns whether the candidate replaces the active stream without a further command. */
+    public boolean promotesCandidate() {
+        return candidate != null
+                && candidate.migration().retiresUnused()
+                && candidate.migration().targetPermille() > 0
+                && !candidate.migration().paused()
+                && getHoldReason() == null;
+    }
+
+    ServiceException createConflict(String predicate) {
+        return new ServiceException(ServerError.MIGRATION_CONFLICT, "ruleSet=%s %s".formatted(getName(), predicate));
+    }
+
+    /** A sealed stream cannot publish again, so its migration can no longer change direction. */
+    public boolean isSealing() {
+        return active.sealRequested()
+                || (candidate != null && candidate.stream().sealRequested());
+    }
+
+    RuleSetState withCandidate(@Nullable Candidate newCandidate) {
+        return new RuleSetState(tokenPolicy, active, newCandidate, floorCheckpointId, policyChange);
+    }
+
+    RuleSetState withActive(StreamRecord stream) {
+        return new RuleSetState(tokenPolicy, stream, candidate, floorCheckpointId, policyChange);
+    }
+
+    RuleSetState withPolicyChange(TokenPolicyChange change) {
+        return new RuleSetState(change.getEffectivePolicy(), active, candidate, floorCheckpointId, change);
+    }
+
+    /** Sets the policy and forgets the last change, which can then be neither confirmed nor undone. */
+    RuleSetState withTokenPolicy(TokenPolicy newPolicy) {
+        return new RuleSetState(newPolicy, active, candidate, floorCheckpointId);
+    }
+
+    RuleSetState startMigration(Deployment deployment) {
+        var migration = new Migration(
+                deployment.manual() ? 0 : RuleSetRecord.ALL_USERS_PERMILLE,
+                !deployment.manual(),
+                false,
+                deployment.pace(),
+                null,
+                null,
+                deployment.confirmed(),
+                false,
+                null);
+        return withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
+    }
+
+    void removeFrom(MetadataSnapshot snapshot, MetadataChanges changes) {
+        CheckpointFloors.recordDeletion(snapshot, listStreams(), changes);
+        changes.remove(RuleSetRecord.TABLE.getKey(getName()));
+        changes.remove(Migration.TABLE.getKey(getName()));
+        changes.remove(TokenPolicyChange.TABLE.getKey(getName()));
+        listStreams().forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
+    }
+
+    /** Writes the records that differ from {@code snapshot}, and removes the streams that this state dropped. */
+    void writeTo(MetadataSnapshot snapshot, MetadataChanges changes) {
+        Optional<RuleSetState> previous = findIn(snapshot, getName());
+        if (previous.equals(Optional.of(this))) {
+            return;
+        }
+        Set<StreamRecord> previousStreams =
+                previous.map(RuleSetState::listStreams).orElse(Set.of());
+        if (previous.isPresent()
+                && listStreams().stream()
+                        .anyMatch(stream -> snapshot.get(StreamRecord.TABLE.getKey(stream.id()))
+                                .isEmpty())) {
+            CheckpointFloors.replaceEpochIfNoLogRemains(snapshot, Set.of(), changes);
+        }
+        Sets.difference(previousStreams, listStreams())
+                .forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
+        Sets.difference(listStreams(), previousStreams)
+                .forEach(stream -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream));
+        if (policyChange == null) {
+            changes.remove(TokenPolicyChange.TABLE.getKey(getName()));
+        } else {
+            changes.put(TokenPolicyChange.TABLE.getKey(getName()), policyChange);
+        }
+        if (candidate == null) {
+            changes.remove(Migration.TABLE.getKey(getName()));
+            changes.put(
+                    RuleSetRecord.TABLE.getKey(getName()),
+                    new RuleSetRecord(getName(), tokenPolicy, active.id(), null, 0, 0, floorCheckpointId));
+        } else {
+            changes.put(Migration.TABLE.getKey(getName()), candidate.migration());
+            changes.put(
+                    RuleSetRecord.TABLE.getKey(getName()),
+                    new RuleSetRecord(
+                            getName(),
+                            tokenPolicy,
+                            active.id(),
+                            candidate.stream().id(),
+                            candidate.permille(),
+                            candidate.highestPermille(),
+                            floorCheckpointId));
+        }
+    }
+
+    Set<StreamRecord> listStreams() {
+        return candidate == null ? Set.of(active) : Set.of(active, candidate.stream());
+    }
+}

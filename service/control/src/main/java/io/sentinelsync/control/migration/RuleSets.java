@@ -1,0 +1,333 @@
+package io.sentinelsync.control.migration;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.sentinelsync.control.migration.RuleSetMessages.formatCommand;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.base.Strings;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.migration.Migration.Deployment;
+import io.sentinelsync.control.migration.RuleSetState.Candidate;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rules.Diagnostic;
+import io.sentinelsync.rules.RequestContext;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's changes to rule sets. Each is one metadata update. Methods block. */
+public final class RuleSets {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
+
+    /**
+     * Omitted values take their defaults.
+     *
+     * @param audience one string or a list; by default the current audiences, or the rule set's name
+     * @param requiredClaim by default the current one; an empty string removes it
+     */
+    public record DeployRequest(
+            @Nullable String rules,
+            @Nullable String fileName,
+
+            @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY) @Nullable
+            List<String> audience,
+
+            @Nullable String requiredClaim,
+            boolean manual,
+            boolean acceptRowLoss,
+            @Nullable Double migrationSeconds,
+            @Nullable Double retireAfterSeconds) {
+        TokenPolicy overridePolicy(TokenPolicy current) {
+            return new TokenPolicy(
+                    requireNonNullElse(audience, current.audiences()),
+                    requiredClaim == null ? current.requiredClaim() : Strings.emptyToNull(requiredClaim));
+        }
+    }
+
+    /**
+     * The outcome of a deployment.
+     *
+     * @param changed whether the deployment changed anything
+     * @param streamCreated whether {@code streamId} is new
+     * @param message what was changed
+     */
+    public record DeployResult(
+            StreamId streamId,
+            int version,
+            boolean changed,
+            boolean streamCreated,
+            List<String> warnings,
+            String message,
+            @Nullable String holdReason,
+            @Nullable String nextStep) {}
+
+    /** The outcome of a command, with the fields of {@link DeployResult}. */
+    public record CommandResult(
+            String message,
+            @Nullable String holdReason,
+            @Nullable String nextStep) {}
+
+    /** A committed update. {@code before} is null for a new rule set. */
+    private record Transition(@Nullable RuleSetState before, RuleSetState after) {}
+
+    private final Metadata metadata;
+    private final EventLog eventLog;
+    private final Function<String, List<RequestContext>> userSampler;
+    private final String database;
+
+    /** {@code userSampler} returns some of the connected users of a rule set. */
+    public RuleSets(
+            Metadata metadata, EventLog eventLog, Function<String, List<RequestContext>> userSampler, String database) {
+        this.metadata = metadata;
+        this.eventLog = eventLog;
+        this.userSampler = userSampler;
+        this.database = database;
+    }
+
+    /** Creates a stream for the rules unless one has them already. {@code connectionCount} sets the default pace. */
+    public DeployResult deployRules(String name, DeployRequest request, long connectionCount) {
+        checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
+        String text = requireNonNullElse(request.rules(), "");
+        SyncRules rules = RulesCompiler.compileRules(text, requireNonNullElse(request.fileName(), name), database);
+        Optional<RuleSetState> initial =
+                RuleSetState.findIn(metadata.readLatest().join(), name);
+        Optional<StreamRecord> existing = initial.flatMap(state -> findStreamWithRules(state, rules));
+        StreamRecord stream = existing.orElseGet(() -> new StreamRecord(
+                StreamId.generate(new SecureRandom()),
+                name,
+                initial.map(state -> state.getLatestVersion().version()).orElse(0) + 1,
+                text,
+                false));
+        var deployment = new Deployment(
+                stream,
+                request.manual(),
+                Migration.Pace.createDefault(connectionCount)
+                        .withOverrides(request.migrationSeconds(), request.retireAfterSeconds()),
+                request.acceptRowLoss());
+        List<RequestContext> users = initial.map(RuleSetState::tokenPolicy)
+                .filter(policy -> !request.overridePolicy(policy).equals(policy))
+                .map(policy -> userSampler.apply(name))
+                .orElse(List.of());
+        Transition transition = updateRuleSet(name, (snapshot, current) -> {
+            if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
+                throw createConcurrentChangeError(name);
+            }
+            TokenPolicy policy = request.overridePolicy(
+                    current.map(RuleSetState::tokenPolicy).orElseGet(() -> TokenPolicy.ofAudience(name)));
+            policy.checkAssignable(snapshot, name);
+            return current.map(state -> existing.isPresent()
+                            ? requestPolicy(keepStream(state, stream), policy, null, users)
+                            : requestPolicy(addDeployment(state, deployment), policy, stream.id(), users))
+                    .orElseGet(
+                            () -> new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(snapshot)));
+        });
+        RuleSetState after = transition.after();
+        boolean isChanged = !after.equals(transition.before());
+        String message = transition.before() == null
+                ? "Rule set %s: Created it with %s."
+                        .formatted(name, after.tokenPolicy().formatSettings())
+                : RuleSetMessages.describeChanges(transition.before(), after);
+        if (existing.isEmpty()) {
+            eventLog.recordEvent(
+                    ServerError.RULES_DEPLOYED,
+                    stream.id(),
+                    "Deployed version=%d of ruleSet=%s. %s".formatted(stream.version(), name, message));
+        } else if (transition.before() != null
+                && !Objects.equals(transition.before().candidate(), after.candidate())) {
+            eventLog.recordEvent(ServerError.MIGRATION_CHANGED, null, message);
+        }
+        recordPolicyEvents(transition);
+        boolean isCandidate =
+                after.candidate() != null && after.candidate().stream().id().equals(stream.id());
+        return new DeployResult(
+                stream.id(),
+                stream.version(),
+                isChanged,
+                existing.isEmpty(),
+                rules.getWarnings().stream().map(Diagnostic::toString).toList(),
+                message,
+                isCandidate && after.getTokenPolicyHoldReason() == null
+                        ? after.getHoldReason()
+                        : after.getTokenPolicyHoldReason(),
+                RuleSetMessages.describeNextStep(after));
+    }
+
+    public CommandResult controlMigration(String name, MigrationCommand command) {
+        RuleSetState initial = getState(metadata.readLatest().join(), name);
+        List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
+        Transition transition = updateRuleSet(name, (snapshot, current) -> {
+            RuleSetState state = getState(snapshot, name);
+            if (!Objects.equals(state.policyChange(), initial.policyChange())) {
+                throw createConcurrentChangeError(name);
+            }
+            RuleSetState next = command.applyTo(state, users);
+            if (!next.tokenPolicy().equals(state.tokenPolicy())) {
+                next.tokenPolicy().checkAssignable(snapshot, name);
+            }
+            Candidate candidate = state.candidate();
+            boolean isRebuild = candidate != null
+                    && StreamLoss.readFrom(snapshot, state.active().id()) != StreamLoss.NONE
+                    && candidate.stream().rulesText().equals(state.active().rulesText());
+            if (isRebuild && !next.promotesCandidate()) {
+                throw state.createConflict(
+                        "is being rebuilt after a loss, and this action would restart the scan. Remedy: wait, or deploy other rules with %s."
+                                .formatted(RuleSetMessages.formatDeployCommand(name)));
+            }
+            return next;
+        });
+        RuleSetState before = requireNonNull(transition.before());
+        RuleSetState after = transition.after();
+        String message = RuleSetMessages.describeChanges(before, after);
+        eventLog.recordEvent(
+                ServerError.MIGRATION_CHANGED, null, "Applied action=%s. %s".formatted(command.action(), message));
+        recordPolicyEvents(transition);
+        return new CommandResult(
+                message,
+                before.getHeldPolicyChange() == null ? after.getTokenPolicyHoldReason() : null,
+                RuleSetMessages.describeNextStep(after));
+    }
+
+    public void deleteRuleSet(String name) {
+        metadata.update((snapshot, changes) -> getState(snapshot, name).removeFrom(snapshot, changes))
+                .join();
+        eventLog.recordEvent(ServerError.RULE_SET_DELETED, null, "Deleted ruleSet=%s.".formatted(name));
+    }
+
+    private Transition updateRuleSet(
+            String name, BiFunction<MetadataSnapshot, Optional<RuleSetState>, RuleSetState> updater) {
+        var transition = new AtomicReference<Transition>();
+        metadata.update((snapshot, changes) -> {
+                    Optional<RuleSetState> current = RuleSetState.findIn(snapshot, name);
+                    RuleSetState next = updater.apply(snapshot, current);
+                    next.writeTo(snapshot, changes);
+                    transition.set(new Transition(current.orElse(null), next));
+                })
+                .join();
+        return requireNonNull(transition.get());
+    }
+
+    private void recordPolicyEvents(Transition transition) {
+        RuleSetState before = transition.before();
+        RuleSetState after = transition.after();
+        if (before == null) {
+            return;
+        }
+        if (!before.tokenPolicy().equals(after.tokenPolicy())) {
+            eventLog.recordEvent(
+                    ServerError.TOKEN_POLICY_CHANGED,
+                    null,
+                    "Changed ruleSet=%s from %s to %s."
+                            .formatted(
+                                    after.getName(),
+                                    before.tokenPolicy().formatSettings(),
+                                    after.tokenPolicy().formatSettings()));
+        }
+        String holdReason = after.getTokenPolicyHoldReason();
+        if (holdReason != null && !holdReason.equals(before.getTokenPolicyHoldReason())) {
+            eventLog.recordEvent(
+                    ServerError.DEPLOYMENT_HELD, after.getLatestVersion().id(), holdReason);
+        }
+    }
+
+    /** Returns the latest version if it has {@code rules}, or the active one if it has them and its users stay on it. */
+    private Optional<StreamRecord> findStreamWithRules(RuleSetState state, SyncRules rules) {
+        return (mayDiscardCandidate(state)
+                        ? Stream.of(state.getLatestVersion(), state.active())
+                        : Stream.of(state.getLatestVersion()))
+                .filter(stream -> RulesCompiler.compileRules(stream.rulesText(), state.getName(), database)
+                        .getFingerprint()
+                        .equals(rules.getFingerprint()))
+                .findFirst();
+    }
+
+    /** Returns the values from which a deployment is derived before its metadata update. */
+    private static List<Object> listDeployedValues(RuleSetState state) {
+        return List.of(state.getLatestVersion().id(), state.tokenPolicy());
+    }
+
+    private static boolean mayDiscardCandidate(RuleSetState state) {
+        Candidate candidate = state.candidate();
+        return candidate != null && (candidate.highestPermille() == 0 || candidate.isRolledBack());
+    }
+
+    /** Makes the existing {@code stream} the latest version. If it is the active one, that discards the later versions. */
+    private static RuleSetState keepStream(RuleSetState state, StreamRecord stream) {
+        Candidate candidate = state.candidate();
+        if (candidate == null || state.getLatestVersion().id().equals(stream.id())) {
+            return state;
+        }
+        if (state.isSealing() && !candidate.isRolledBack()) {
+            throw createConcurrentChangeError(state.getName());
+        }
+        return state.withCandidate(candidate.withMigration(
+                candidate.migration().withTarget(0, true).withQueued(null)));
+    }
+
+    private static RuleSetState addDeployment(RuleSetState state, Deployment deployment) {
+        Candidate candidate = state.candidate();
+        if (candidate == null || candidate.highestPermille() == 0) {
+            return state.startMigration(deployment);
+        }
+        Migration migration =
+                candidate.isRolledBack() ? candidate.migration().withTarget(0, true) : candidate.migration();
+        if (!migration.retiresUnused() || migration.paused()) {
+            throw state.createConflict(
+                    "has a migration under manual control, with %s of users on version=%d. Remedy: first return all users to version %d with %s, or move all to version %d and delete version %d with %s."
+                            .formatted(
+                                    RuleSetMessages.formatPercent(candidate.permille()),
+                                    candidate.stream().version(),
+                                    state.active().version(),
+                                    formatCommand("abort", state.getName()),
+                                    candidate.stream().version(),
+                                    state.active().version(),
+                                    formatCommand("finish", state.getName())));
+        }
+        return state.withCandidate(candidate.withMigration(migration.withQueued(deployment)));
+    }
+
+    /**
+     * Applies or holds {@code policy}. Any deployment replaces a held change, and new rules make an applied one final.
+     *
+     * @param newStreamId the stream that this deployment has created, if any
+     */
+    private static RuleSetState requestPolicy(
+            RuleSetState state, TokenPolicy policy, @Nullable StreamId newStreamId, List<RequestContext> users) {
+        TokenPolicyChange held = state.getHeldPolicyChange();
+        if (policy.equals(state.tokenPolicy())) {
+            return held == null && newStreamId == null ? state : state.withTokenPolicy(policy);
+        }
+        StreamId streamId = newStreamId == null && held != null ? held.streamId() : newStreamId;
+        return state.withPolicyChange(
+                TokenPolicyChange.checkChange(state.getName(), state.tokenPolicy(), policy, streamId, users));
+    }
+
+    private static RuleSetState getState(MetadataSnapshot snapshot, String name) {
+        return RuleSetState.findIn(snapshot, name)
+                .orElseThrow(() ->
+                        new ServiceException(ServerError.NOT_FOUND, "ruleSet=%s is not deployed.".formatted(name)));
+    }
+
+    private static ServiceException createConcurrentChangeError(String name) {
+        return new ServiceException(
+                ServerError.MIGRATION_CONFLICT,
+                "ruleSet=%s was changed concurrently. Remedy: check `status`, and repeat the command.".formatted(name));
+    }
+}

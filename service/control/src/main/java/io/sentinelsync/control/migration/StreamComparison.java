@@ -1,0 +1,72 @@
+package io.sentinelsync.control.migration;
+
+import com.google.common.base.Suppliers;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.replicator.service.ReplicatorClient;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.feed.Feeds;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Supplies {@link RowLosses} and {@link UserLosses} with the data of two streams. Thread-safe; methods block. */
+public final class StreamComparison {
+    /** A read at the newest checkpoint waits for storage to apply it, and one at an old checkpoint fails after compaction. */
+    private static final Duration READ_POINT_LIFETIME = Duration.ofSeconds(2);
+
+    private final ClusterContext context;
+    private final Feeds feeds;
+    private final BucketReader storage;
+    private final String database;
+
+    public StreamComparison(ClusterContext context, Feeds feeds, BucketReader storage, String database) {
+        this.context = context;
+        this.feeds = feeds;
+        this.storage = storage;
+        this.database = database;
+    }
+
+    /** Returns the reasons not to move users from {@code active} to {@code candidate}. */
+    List<String> listHoldReasons(StreamRecord active, StreamRecord candidate) {
+        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        StreamLoss loss = StreamLoss.readFrom(metadata, active.id());
+        // Nodes of level 1 cannot count, and a stream without a log has no index and serves nobody.
+        if (!metadata.isEnabled(FeatureLevel.LEVEL_2)
+                || loss == StreamLoss.LOG
+                || candidate.rulesText().equals(active.rulesText())) {
+            return List.of();
+        }
+        SyncRules activeRules = RulesCompiler.compileRules(active.rulesText(), active.ruleSet(), database);
+        SyncRules candidateRules = RulesCompiler.compileRules(candidate.rulesText(), candidate.ruleSet(), database);
+        var replicator = new ReplicatorClient(context);
+        var activeCounts = replicator.estimateRowCounts(active.id());
+        var candidateCounts = replicator.estimateRowCounts(candidate.id());
+        List<String> reasons = RowLosses.describeLosses(
+                new RowLosses.Version(activeRules, activeCounts.join()),
+                new RowLosses.Version(candidateRules, candidateCounts.join()));
+        // The buckets of a lost partition cannot be read.
+        if (loss == StreamLoss.PARTITION) {
+            return reasons;
+        }
+        List<String> userReasons = UserLosses.describeLosses(
+                new UserSampler(context).sampleUsers(active.ruleSet()),
+                new UserLosses.Version(activeRules, openContents(active)),
+                new UserLosses.Version(candidateRules, openContents(candidate)));
+        return Stream.concat(reasons.stream(), userReasons.stream()).toList();
+    }
+
+    private BucketContents openContents(StreamRecord stream) {
+        return new StoredBucketContents(
+                storage,
+                Suppliers.memoizeWithExpiration(
+                        () -> ReadPoint.atCheckpoint(
+                                stream.id(), feeds.readLatestHead(stream.id()).join()),
+                        READ_POINT_LIFETIME));
+    }
+}

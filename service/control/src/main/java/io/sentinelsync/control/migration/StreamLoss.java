@@ -1,0 +1,22 @@
+package io.sentinelsync.control.migration;
+
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.storage.LostStream;
+
+/** The part of a stream that has no copy left. */
+enum StreamLoss {
+    NONE,
+    PARTITION,
+    LOG;
+
+    static StreamLoss readFrom(MetadataSnapshot metadata, StreamId streamId) {
+        if (metadata.get(StreamPlacement.TABLE.getKey(streamId))
+                .filter(StreamPlacement::logLost)
+                .isPresent()) {
+            return LOG;
+        }
+        return metadata.get(LostStream.TABLE.getKey(streamId)).isPresent() ? PARTITION : NONE;
+    }
+}

@@ -1,0 +1,73 @@
+package io.sentinelsync.control.migration;
+
+import io.sentinelsync.cluster.Broadcast;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.service.GatewayService;
+import io.sentinelsync.rpc.Lane;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rules.RequestContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the claims, parameters and subscriptions of some connected users from all gateways. Thread-safe. */
+public final class UserSampler {
+    /** Includes a member of a group that has 2% of the users with a probability of 98%. */
+    private static final int SAMPLE_SIZE = 200;
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+    record Sample(List<RequestContext> users) {}
+
+    /** The request is the name of a rule set. Nodes of feature level 3 serve it. */
+    private static final RpcMethod<String, Sample> SAMPLE_USERS =
+            new RpcMethod<>("migration.sampleUsers", Lane.BULK, Codec.ofJson(String.class), Codec.ofJson(Sample.class));
+
+    private final ClusterContext context;
+
+    public UserSampler(ClusterContext context) {
+        this.context = context;
+    }
+
+    /** Serves this node's part of each sample. */
+    public void registerGateway(@Nullable GatewayService gateway) {
+        context.getRpc()
+                .register(
+                        SAMPLE_USERS,
+                        ruleSet -> gateway == null
+                                ? CompletableFuture.completedFuture(new Sample(List.of()))
+                                : gateway.sampleUsers(ruleSet, SAMPLE_SIZE).thenApply(Sample::new));
+    }
+
+    /** Blocks. Throws if the sample is empty and a live gateway did not answer, because that one can have users. */
+    public List<RequestContext> sampleUsers(String ruleSet) {
+        List<NodeRecord> gateways = context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.GATEWAY)
+                        && node.supportedFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)
+                        && context.getLiveness().isAlive(node.id()))
+                .toList();
+        Map<NodeId, Sample> samples = Broadcast.callLiveNodes(context, gateways, SAMPLE_USERS, ruleSet, CALL_TIMEOUT)
+                .join();
+        List<RequestContext> users = new ArrayList<>();
+        samples.values().forEach(sample -> users.addAll(sample.users()));
+        if (users.isEmpty() && samples.size() < gateways.size()) {
+            throw new ServiceException(
+                    GatewayError.GATEWAY_UNAVAILABLE,
+                    "The users of ruleSet=%s could not be sampled, because only %d of %d gateways answered. Remedy: repeat the command."
+                            .formatted(ruleSet, samples.size(), gateways.size()));
+        }
+        Collections.shuffle(users);
+        return users.stream().limit(SAMPLE_SIZE).toList();
+    }
+}

@@ -1,0 +1,132 @@
+package io.sentinelsync.control.status;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.ingest.protocol.SpoolStatus;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.storage.StorageStatus;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /admin/status}.
+ *
+ * @param node the node that collected it
+ * @param conditions the most severe first
+ */
+public record ClusterStatus(
+        Instant time,
+        NodeId node,
+        List<StreamView> streams,
+        List<NodeView> nodes,
+        FeatureLevel featureLevel,
+        @Nullable NodeId sentinelWriter,
+        List<SpoolView> spools,
+        StorageStatus storage,
+        @Nullable Load load,
+        List<Condition> conditions) {
+    /** Returns {@code critical} or {@code warning} if a condition has that severity, and otherwise {@code healthy}. */
+    @JsonProperty
+    public String getHealth() {
+        return switch (conditions.isEmpty()
+                ? Condition.Severity.INFO
+                : conditions.get(0).severity()) {
+            case CRITICAL -> "critical";
+            case WARNING -> "warning";
+            case INFO -> "healthy";
+        };
+    }
+
+    @JsonProperty
+    public List<String> getProblems() {
+        return conditions.stream().map(Condition::message).toList();
+    }
+
+    /**
+     * A stream and its part in its rule set.
+     *
+     * @param role {@code active}, or {@code candidate} for the target of a migration
+     * @param percent the share of the rule set's users that is routed to it
+     * @param tokenExpiresInSeconds null unless the source's retention is configured
+     * @param resumableForSeconds how long it can stand still before it must re-snapshot; null if no limit is known
+     */
+    public record StreamView(
+            @JsonUnwrapped @JsonIgnoreProperties({"lagMillis", "tokenAgeMillis"})
+            StreamStatus status,
+
+            List<NodeId> members,
+            String ruleSet,
+            int version,
+            String audience,
+            List<String> audiences,
+            @Nullable String requiredClaim,
+            String role,
+            double percent,
+            int connectionCount,
+            @Nullable Long tokenExpiresInSeconds,
+            @Nullable Long resumableForSeconds,
+            @Nullable MigrationView migration) {
+        /** Returns null without a leader, because only a leader measures the lag. */
+        @JsonProperty
+        public @Nullable Long getLagMillis() {
+            return status.leader() == null ? null : status.lagMillis();
+        }
+
+        @JsonProperty
+        public @Nullable Long getTokenAgeMillis() {
+            return status.leader() == null ? null : status.tokenAgeMillis();
+        }
+    }
+
+    /**
+     * A node.
+     *
+     * @param state ready, starting, isolated, refused, unreachable, failed, draining or removing
+     * @param report null if the node did not answer
+     */
+    public record NodeView(
+            NodeId id,
+            Address address,
+            String zone,
+            List<String> roles,
+            String state,
+            FeatureLevel supportedFeatureLevel,
+            @JsonUnwrapped @Nullable NodeReport report) {
+        static final String STARTING = "starting";
+        static final String ISOLATED = "isolated";
+    }
+
+    /**
+     * A node on which a spool is placed.
+     *
+     * @param status null if the spool did not answer
+     */
+    public record SpoolView(
+            NodeId node, @JsonUnwrapped @Nullable SpoolStatus status) {
+        /** Returns unreachable, failing, reading, copying or, for a reader that receives no events, waiting. */
+        @JsonProperty
+        public String getState() {
+            if (status == null || status.problem() != null) {
+                return status == null ? "unreachable" : "failing";
+            }
+            if (!status.isReader()) {
+                return "copying";
+            }
+            return status.isHealthy() ? "reading" : "waiting";
+        }
+    }
+
+    /** Latencies run from a checkpoint request's arrival to its answer, and are null without confirmations. */
+    public record Load(
+            Instant time,
+            double sentinelWritesPerSecond,
+            double confirmationsPerSecond,
+            @Nullable Double confirmationP50Millis,
+            @Nullable Double confirmationP99Millis,
+            double failuresPerSecond) {}
+}

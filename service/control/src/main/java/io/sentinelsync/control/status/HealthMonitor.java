@@ -1,0 +1,78 @@
+package io.sentinelsync.control.status;
+
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.core.PeriodicTasks;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Evaluates the status periodically, and publishes its conditions as events and as a metric. The live node with the
+ * lowest ID does this and not the coordinator, so that the loss of the quorum is reported too. The next two live
+ * nodes also publish the metric, so that it survives a failed scrape.
+ */
+public final class HealthMonitor implements AutoCloseable {
+    private static final int METRIC_PUBLISHER_COUNT = 3;
+
+    private final ClusterContext context;
+    private final StatusCollector collector;
+    private final ConditionTracker tracker;
+    private final MultiGauge gauge;
+    private final ScheduledExecutorService executor =
+            Executors.newScheduledThreadPool(2, new DefaultThreadFactory("health", true));
+
+    public HealthMonitor(ClusterContext context, StatusCollector collector) {
+        this.context = context;
+        this.collector = collector;
+        tracker = new ConditionTracker(context.getEventLog(), context.getLiveness());
+        gauge = MultiGauge.builder("sentinelsync.server.condition")
+                .description(
+                        "1 for each current condition of the status. Three nodes each report those of the whole cluster")
+                .register(context.getMeterRegistry());
+        for (Runnable task : List.<Runnable>of(this::evaluateConditions, collector::refreshLoadArchive)) {
+            PeriodicTasks.scheduleTask(
+                    executor, task, LoadSample.INTERVAL_SECONDS, LoadSample.INTERVAL_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void evaluateConditions() {
+        long rank = countLowerLiveNodes();
+        boolean publishesMetric = rank < METRIC_PUBLISHER_COUNT;
+        List<Condition> conditions = publishesMetric || tracker.hasOpenConditions()
+                ? collector.collectStatus(null).conditions()
+                : List.of();
+        tracker.observeConditions(conditions, rank == 0);
+        gauge.register(conditions.stream()
+                .filter(condition -> publishesMetric)
+                .map(condition -> Tags.of(
+                        "code", condition.code().name(),
+                        "level", condition.severity().name().toLowerCase(Locale.ROOT),
+                        "node", Objects.toString(condition.node(), ""),
+                        "stream", Objects.toString(condition.stream(), "")))
+                .distinct()
+                .<MultiGauge.Row<?>>map(tags -> MultiGauge.Row.of(tags, 1))
+                .toList());
+    }
+
+    private long countLowerLiveNodes() {
+        return context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(node -> !node.supportedFeatureLevel().equals(FeatureLevel.LEVEL_1))
+                .map(NodeRecord::id)
+                .filter(nodeId -> nodeId.compareTo(context.getNodeId()) < 0
+                        && context.getLiveness().isAlive(nodeId))
+                .count();
+    }
+}

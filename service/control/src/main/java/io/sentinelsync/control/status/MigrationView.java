@@ -1,0 +1,92 @@
+package io.sentinelsync.control.status;
+
+import static io.sentinelsync.control.migration.RuleSetMessages.formatPercent;
+
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.control.migration.Migration;
+import io.sentinelsync.control.migration.RuleSetMessages;
+import io.sentinelsync.control.migration.RuleSetState;
+import io.sentinelsync.control.migration.RuleSetState.Candidate;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.stream.StreamState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The migration to a candidate stream or, on an active stream, a held change of the token policy.
+ *
+ * @param rollbackSeconds a lower bound on the rest of the rollback window; null unless the old version will be retired
+ * @param description what the migration is doing or waiting for, as the command line and the dashboard show it
+ * @param nextStep what follows by itself, and the operator's commands
+ */
+public record MigrationView(
+        double targetPercent,
+        boolean paused,
+        boolean retiresUnused,
+        long estimatedRemainingSeconds,
+        @Nullable StreamId queuedStream,
+        @Nullable Long rollbackSeconds,
+        @Nullable String holdReason,
+        String description,
+        @Nullable String nextStep) {
+    /** Returns null if the active stream of {@code ruleSet} has nothing to show. */
+    static @Nullable MigrationView fromActive(RuleSetState ruleSet) {
+        String holdReason = ruleSet.getTokenPolicyHoldReason();
+        return holdReason == null || ruleSet.isHeldByTokenPolicy()
+                ? null
+                : new MigrationView(
+                        0,
+                        false,
+                        false,
+                        0,
+                        null,
+                        null,
+                        holdReason,
+                        "A change of audience or required claim is held",
+                        RuleSetMessages.describeNextStep(ruleSet));
+    }
+
+    static MigrationView fromCandidate(RuleSetState ruleSet, Candidate candidate, StreamState state) {
+        Migration migration = candidate.migration();
+        long remainingSeconds = (long) Math.ceil(Math.abs(migration.targetPermille() - candidate.permille())
+                * migration.pace().migrationSeconds()
+                / RuleSetRecord.ALL_USERS_PERMILLE);
+        return new MigrationView(
+                migration.targetPermille() / 10.0,
+                migration.paused(),
+                migration.retiresUnused(),
+                remainingSeconds,
+                migration.queued() == null ? null : migration.queued().stream().id(),
+                ruleSet.promotesCandidate() && !ruleSet.isSealing() ? candidate.getRollbackSeconds() : null,
+                ruleSet.getHoldReason(),
+                ruleSet.getHoldReason() == null
+                        ? describeProgress(candidate, state, remainingSeconds)
+                        : "Held until confirmed",
+                RuleSetMessages.describeMigrationSteps(ruleSet, candidate));
+    }
+
+    private static String describeProgress(Candidate candidate, StreamState state, long remainingSeconds) {
+        Migration migration = candidate.migration();
+        int distance = migration.targetPermille() - candidate.permille();
+        String share = formatPercent(candidate.permille());
+        String target = formatPercent(migration.targetPermille());
+        if (migration.paused()) {
+            return "Paused at %s of users, target %s".formatted(share, target);
+        }
+        if (distance > 0 && state != StreamState.STREAMING) {
+            return "At %s of users; migrates to %s once the stream is streaming".formatted(share, target);
+        }
+        if (distance > 0 && candidate.highestPermille() == 0 && !migration.confirmed()) {
+            return "Comparing the two versions before any user moves";
+        }
+        if (distance != 0) {
+            return "%s from %s of users to %s, %d s left"
+                    .formatted(distance > 0 ? "Migrating" : "Rolling back", share, target, remainingSeconds);
+        }
+        if (migration.retiresUnused()) {
+            return candidate.permille() == 0
+                    ? "Aborted; this version will be deleted"
+                    : "All users have moved; the old version will be deleted";
+        }
+        return candidate.isRolledBack() ? "Rolled back" : "Waiting for the operator at %s of users".formatted(share);
+    }
+}

@@ -1,0 +1,245 @@
+package io.sentinelsync.control.status;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.Broadcast;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.SpoolPlacement;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.control.migration.RuleSetState;
+import io.sentinelsync.control.status.ClusterStatus.Load;
+import io.sentinelsync.control.status.ClusterStatus.NodeView;
+import io.sentinelsync.control.status.ClusterStatus.SpoolView;
+import io.sentinelsync.control.status.ClusterStatus.StreamView;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.gateway.UserInspection;
+import io.sentinelsync.ingest.protocol.SpoolMethods;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.service.ReplicatorClient;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.storage.StorageStatus;
+import io.sentinelsync.storage.service.StorageAdmin;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Queries all nodes. It works without a quorum, and shows a node that does not answer as unreachable. Methods block. */
+public final class StatusCollector {
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The body of {@code GET /admin/clients}. */
+    public record UserStatus(List<UserInspection> nodes, List<String> diagnosis) {}
+
+    private final ClusterContext context;
+    private final StorageAdmin storage;
+    private final Source source;
+    private final LoadArchive loadArchive;
+    private final Optional<Duration> sourceRetention;
+
+    public StatusCollector(
+            ClusterContext context, StorageAdmin storage, Source source, Optional<Duration> sourceRetention) {
+        this.context = context;
+        this.storage = storage;
+        this.source = source;
+        this.loadArchive = new LoadArchive(context);
+        this.sourceRetention = sourceRetention;
+    }
+
+    public ClusterStatus collectStatus(@Nullable NodeId sentinelWriter) {
+        Optional<MetadataSnapshot> latestMetadata = readLatestMetadata();
+        MetadataSnapshot metadata = latestMetadata.orElseGet(context.getMetadata()::getSnapshot);
+        var replicator = new ReplicatorClient(context);
+        Map<StreamRecord, CompletableFuture<StreamStatus>> statuses =
+                Maps.toMap(metadata.list(StreamRecord.TABLE), stream -> replicator.getStatus(stream.id()));
+        CompletableFuture<StorageStatus> storageStatus = storage.readStatus();
+        CompletableFuture<List<LoadSample>> load = loadArchive.collectSamples(LoadConditions.SAMPLE_COUNT);
+        CompletableFuture<List<SpoolView>> spools = collectSpools(metadata);
+        Map<NodeId, NodeReport> reports =
+                callNodes(NodeReporter.GET_REPORT, true).join();
+        List<StreamView> streams = statuses.entrySet().stream()
+                .map(stream -> describeStream(
+                        metadata, stream.getKey(), stream.getValue().join(), reports.values(), spools.join()))
+                .sorted(Comparator.comparing(StreamView::ruleSet).thenComparing(StreamView::role))
+                .toList();
+        List<NodeView> nodes = metadata.list(NodeRecord.TABLE).stream()
+                .map(node -> describeNode(node, reports.get(node.id()), latestMetadata.isPresent()))
+                .toList();
+        var diagnosis = new Diagnosis(
+                Instant.now(),
+                latestMetadata.isPresent(),
+                streams,
+                nodes,
+                spools.join(),
+                source.listMembers(),
+                storageStatus.join(),
+                load.join());
+        return new ClusterStatus(
+                diagnosis.time(),
+                context.getNodeId(),
+                streams,
+                nodes,
+                metadata.getFeatureLevel(),
+                sentinelWriter,
+                spools.join(),
+                storageStatus.join(),
+                selectCurrentLoad(load.join()),
+                diagnosis.listConditions());
+    }
+
+    public List<Load> collectLoadHistory() {
+        return loadArchive.collectSamples(LoadSample.HISTORY_LENGTH).join().stream()
+                .map(LoadSample::toLoad)
+                .toList();
+    }
+
+    public UserStatus inspectUser(String userId) {
+        var reports = callNodes(NodeReporter.INSPECT_USER, userId);
+        ClusterStatus status = collectStatus(null);
+        List<UserInspection> inspections = reports.join().values().stream()
+                .map(inspection -> UserDiagnosis.markStaleConnections(inspection, status))
+                .toList();
+        return new UserStatus(inspections, UserDiagnosis.explainUser(inspections, status));
+    }
+
+    void refreshLoadArchive() {
+        loadArchive.refreshArchive();
+    }
+
+    /**
+     * Returns nothing without a quorum. A local copy can lack a stream or a partition map that other nodes have, and the
+     * status would then depend on the node that is asked.
+     */
+    private Optional<MetadataSnapshot> readLatestMetadata() {
+        List<Member> members = context.getMetadata()
+                .getSnapshot()
+                .get(MetadataPlacement.KEY)
+                .map(MetadataPlacement::members)
+                .orElse(List.of());
+        long unreachableCount = members.stream()
+                .filter(member -> !context.getLiveness().isAlive(member.id()))
+                .count();
+        if (2 * unreachableCount > members.size()) {
+            return Optional.empty();
+        }
+        return context.getMetadata()
+                .readLatest()
+                .handle((snapshot, failure) -> Optional.ofNullable(snapshot))
+                .completeOnTimeout(Optional.empty(), CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    /** Returns the last interval, or the one before it if fewer nodes have recorded the last one. */
+    private static @Nullable Load selectCurrentLoad(List<LoadSample> samples) {
+        return Lists.reverse(samples).stream()
+                .limit(2)
+                .reduce((last, previous) -> previous.nodeCount() > last.nodeCount() ? previous : last)
+                .map(LoadSample::toLoad)
+                .orElse(null);
+    }
+
+    private CompletableFuture<List<SpoolView>> collectSpools(MetadataSnapshot metadata) {
+        SpoolPlacement placement = SpoolPlacement.readFrom(metadata);
+        List<NodeRecord> nodes = metadata.list(NodeRecord.TABLE).stream()
+                .filter(node -> placement.hasMember(node.id()))
+                .toList();
+        return Broadcast.callLiveNodes(context, nodes, SpoolMethods.GET_STATUS, true, CALL_TIMEOUT)
+                .thenApply(statuses -> nodes.stream()
+                        .map(node -> new SpoolView(node.id(), statuses.get(node.id())))
+                        .toList());
+    }
+
+    /** Returns the responses of the nodes that answered. */
+    private <Q, R> CompletableFuture<NavigableMap<NodeId, R>> callNodes(RpcMethod<Q, R> method, Q request) {
+        return Broadcast.callLiveNodes(
+                context, context.getMetadata().getSnapshot().list(NodeRecord.TABLE), method, request, CALL_TIMEOUT);
+    }
+
+    private StreamView describeStream(
+            MetadataSnapshot metadata,
+            StreamRecord stream,
+            StreamStatus status,
+            Collection<NodeReport> reports,
+            List<SpoolView> spools) {
+        RuleSetState ruleSet = RuleSetState.findIn(metadata, stream.ruleSet()).orElseThrow();
+        RuleSetState.Candidate candidate = ruleSet.candidate();
+        boolean isActive = stream.id().equals(ruleSet.active().id());
+        int candidatePermille = candidate == null ? 0 : candidate.permille();
+        int connectionCount = reports.stream()
+                .mapToInt(report -> report.gateway() == null
+                        ? 0
+                        : report.gateway()
+                                .connectionsByStream()
+                                .getOrDefault(stream.id().toString(), 0))
+                .sum();
+        Long tokenExpiresInSeconds = sourceRetention
+                // A follower knows the token's age unless it runs an earlier release, which reports 0.
+                .filter(retention -> status.leader() != null || status.tokenAgeMillis() > 0)
+                .map(retention -> Math.max(
+                        0,
+                        retention
+                                .minusMillis(Math.max(status.tokenAgeMillis(), status.lagMillis()))
+                                .toSeconds()))
+                .orElse(null);
+        return new StreamView(
+                status,
+                metadata.get(StreamPlacement.TABLE.getKey(stream.id())).stream()
+                        .flatMap(placement -> placement.members().stream())
+                        .map(Member::id)
+                        .toList(),
+                stream.ruleSet(),
+                stream.version(),
+                ruleSet.tokenPolicy().audiences().get(0),
+                ruleSet.tokenPolicy().audiences(),
+                ruleSet.tokenPolicy().requiredClaim(),
+                isActive ? "active" : "candidate",
+                (isActive ? RuleSetRecord.ALL_USERS_PERMILLE - candidatePermille : candidatePermille) / 10.0,
+                connectionCount,
+                status.leader() == null ? null : tokenExpiresInSeconds,
+                SpoolConditions.computeResumableSeconds(status, tokenExpiresInSeconds, spools),
+                isActive || candidate == null
+                        ? MigrationView.fromActive(ruleSet)
+                        : MigrationView.fromCandidate(ruleSet, candidate, status.state()));
+    }
+
+    private static NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {
+        String state;
+        if (report == null) {
+            state = node.failed() ? "failed" : "unreachable";
+        } else if (node.lifecycle() != NodeLifecycle.ACTIVE) {
+            state = node.lifecycle().name().toLowerCase(Locale.ROOT);
+        } else if (report.ready()) {
+            state = "ready";
+        } else if (!hasQuorum) {
+            state = NodeView.ISOLATED;
+        } else {
+            state = report.sourceRefusal() != null ? "refused" : NodeView.STARTING;
+        }
+        return new NodeView(
+                node.id(),
+                node.address(),
+                node.zone(),
+                node.roles().stream()
+                        .map(role -> role.name().toLowerCase(Locale.ROOT))
+                        .toList(),
+                state,
+                node.supportedFeatureLevel(),
+                report);
+    }
+}

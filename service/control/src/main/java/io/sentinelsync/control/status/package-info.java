@@ -1,0 +1,2 @@
+/** Collects the state of all nodes and streams for operators. */
+package io.sentinelsync.control.status;

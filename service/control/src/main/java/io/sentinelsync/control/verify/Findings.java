@@ -1,0 +1,79 @@
+package io.sentinelsync.control.verify;
+
+import com.google.common.base.CharMatcher;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accumulates the report of one verification. Thread-safe. */
+final class Findings {
+    private static final Logger LOG = LoggerFactory.getLogger(Findings.class);
+    private static final int MAX_LISTED_DIFFERENCES = 1000;
+
+    private final String id = UUID.randomUUID().toString();
+    private final StreamId streamId;
+    private final Map<String, Integer> unverifiedCopies = new TreeMap<>();
+    private final List<String> differences = new ArrayList<>();
+    private VerificationReport.State state = VerificationReport.State.RUNNING;
+    private @Nullable String failure;
+    private long sourceDocumentCount;
+    private long storedRowCount;
+    private long changedRowCount;
+    private long differenceCount;
+
+    Findings(StreamId streamId) {
+        this.streamId = streamId;
+    }
+
+    synchronized void addSourceDocuments(int count) {
+        sourceDocumentCount += count;
+    }
+
+    synchronized void addStoredRows(int count) {
+        storedRowCount += count;
+    }
+
+    synchronized void addChangedRows(long count) {
+        changedRowCount += count;
+    }
+
+    synchronized void addUnverifiedCopy(NodeId nodeId) {
+        unverifiedCopies.merge(nodeId.value(), 1, Integer::sum);
+    }
+
+    synchronized void addDifference(String text) {
+        // Row IDs come from users, and the description goes to the log and to a terminal.
+        String description = CharMatcher.javaIsoControl().replaceFrom(text, '?');
+        LOG.error("Difference in streamId={}: {}", streamId, description);
+        if (differenceCount++ < MAX_LISTED_DIFFERENCES) {
+            differences.add(description);
+        }
+    }
+
+    /** {@code failureMessage} is null if the verification ran to its end. */
+    synchronized void markFinished(@Nullable String failureMessage) {
+        failure = failureMessage;
+        state = failureMessage == null ? VerificationReport.State.COMPLETE : VerificationReport.State.FAILED;
+    }
+
+    synchronized VerificationReport getReport() {
+        return new VerificationReport(
+                id,
+                streamId,
+                state,
+                failure,
+                sourceDocumentCount,
+                storedRowCount,
+                changedRowCount,
+                new TreeMap<>(unverifiedCopies),
+                differenceCount,
+                List.copyOf(differences));
+    }
+}

@@ -1,0 +1,184 @@
+package io.sentinelsync.control.verify;
+
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.index.Row;
+import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.CollectionListing;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import io.sentinelsync.stream.feed.Feeds;
+import io.sentinelsync.stream.feed.PartitionFeed;
+import io.sentinelsync.stream.feed.PartitionListener;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares stored rows with the source while both change. Blocking and interruptible.
+ *
+ * <p>The source has no snapshot reads, so this class follows the stream's log from before the first read to after the
+ * last, and excludes every row that has an operation in between. Any other row had one value throughout, and a
+ * difference in it is real.
+ */
+final class SourceComparison implements PartitionListener, AutoCloseable {
+    private static final int CHUNK_DOCUMENT_COUNT = 2000;
+    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
+    private static final long POLL_MILLIS = 50;
+
+    private final Source source;
+    private final StreamId streamId;
+    private final SyncRules rules;
+    private final DocumentEvaluator evaluator;
+    private final RowMatcher matcher;
+    private final ExecutorService feedExecutor =
+            Executors.newSingleThreadExecutor(DaemonThreads.createFactory("verify-feed"));
+    private final PartitionFeed feed;
+    private volatile StreamHead followedHead;
+    private volatile @Nullable ServiceException feedFailure;
+
+    SourceComparison(Source source, Feeds feeds, StreamId streamId, SyncRules rules, RowMatcher matcher) {
+        this.source = source;
+        this.streamId = streamId;
+        this.rules = rules;
+        this.matcher = matcher;
+        Supplier<SentinelEpoch> unusedEpoch = () -> {
+            throw new IllegalStateException("Only change events need the sentinel epoch");
+        };
+        evaluator = new DocumentEvaluator(rules::evaluateDocument, unusedEpoch, unusedEpoch);
+        followedHead = feeds.readLatestHead(streamId).join();
+        if (followedHead.state() != StreamState.STREAMING) {
+            throw new ServiceException(
+                    VerificationError.VERIFICATION_NOT_POSSIBLE,
+                    "streamId=%s is %s, so its rows are known to be stale. Remedy: wait until it is streaming, or compare only the replicas."
+                            .formatted(streamId, followedHead.state()));
+        }
+        var partitions = new BitSet();
+        partitions.set(0, Buckets.PARTITION_COUNT);
+        feed = feeds.subscribePartitions(streamId, partitions, followedHead.position(), this);
+    }
+
+    /** Adds the rows of every source document to the matcher, and passes each chunk's document count to {@code onProgress}. */
+    void scanSource(IntConsumer onProgress) throws InterruptedException {
+        long checkpointId = awaitFreshCheckpoint();
+        CollectionFilter filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes());
+        CollectionListing listing = pollUntil(
+                "a current collection listing",
+                () -> source.listCollections(filter),
+                result -> parseCheckpointId(result.sentinel()) >= checkpointId);
+        for (CollectionInfo collection : listing.collections()) {
+            String name = collection.name();
+            for (KeyRange remaining = KeyRange.ALL; remaining != null; ) {
+                KeyRange range = remaining;
+                Chunk chunk = pollUntil(
+                        "a current page of collection=" + name,
+                        () -> source.readChunk(streamId, name, range, rules.getScanFilter(name), CHUNK_DOCUMENT_COUNT),
+                        result -> parseCheckpointId(result.sentinel()) >= checkpointId);
+                addExpectedRows(name, chunk);
+                onProgress.accept(chunk.documents().size());
+                remaining = chunk.remainingRange();
+            }
+        }
+    }
+
+    /** Call after both scans. Describes each difference, and returns the number of rows that were excluded. */
+    long compareRows(Consumer<String> onDifference) throws InterruptedException {
+        awaitFreshCheckpoint();
+        return matcher.compareRows(onDifference);
+    }
+
+    @Override
+    public CompletableFuture<?> onBatch(FeedEntry merged) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    merged.operations()
+                            .forEach(operation -> matcher.addChangedRow(operation.bucket(), operation.rowKey()));
+                    followedHead = merged.head();
+                },
+                feedExecutor);
+    }
+
+    @Override
+    public void onFailure(ServiceException failure) {
+        feedFailure = failure;
+    }
+
+    @Override
+    public void close() {
+        feed.close();
+        feedExecutor.shutdown();
+    }
+
+    /** Follows the log to a checkpoint that covers every source write and every logged operation from before the call. */
+    private long awaitFreshCheckpoint() throws InterruptedException {
+        long sentinelId = pollUntil("an intact sentinel", () -> parseCheckpointId(source.readSentinel()), id -> id > 0);
+        // The next bump can have been in flight before the read.
+        long minCheckpointId = sentinelId + CheckpointIds.fromCounter(2);
+        long reachedId = awaitCheckpoint(minCheckpointId);
+        // A higher ID can still be that first bump, if it has passed a fence.
+        return reachedId == minCheckpointId ? reachedId : awaitCheckpoint(reachedId + 1);
+    }
+
+    private long awaitCheckpoint(long minCheckpointId) throws InterruptedException {
+        return pollUntil(
+                "checkpointId=" + minCheckpointId, () -> followedHead.checkpointId(), id -> id >= minCheckpointId);
+    }
+
+    private void addExpectedRows(String collection, Chunk chunk) {
+        for (Chunk.ScannedDocument scanned : chunk.documents()) {
+            for (Row row : evaluator
+                    .evaluateDocument(collection, scanned.key(), scanned.document())
+                    .rows()) {
+                matcher.addExpectedRow(row.bucket(), row.rowKey(), row.data().computeHash(), collection, scanned.key());
+            }
+        }
+    }
+
+    private static long parseCheckpointId(@Nullable Bytes sentinel) {
+        return SentinelDocument.parse(sentinel) instanceof SentinelDocument document ? document.getCheckpointId() : 0;
+    }
+
+    private <T> T pollUntil(String description, Supplier<T> query, Predicate<T> condition) throws InterruptedException {
+        String lastFailure = "";
+        for (long startNanos = System.nanoTime();
+                System.nanoTime() - startNanos < WAIT_TIMEOUT.toNanos();
+                Thread.sleep(POLL_MILLIS)) {
+            if (feedFailure != null) {
+                throw feedFailure;
+            }
+            try {
+                T result = query.get();
+                if (condition.test(result)) {
+                    return result;
+                }
+            } catch (SourceException e) {
+                lastFailure = " " + e.getMessage();
+            }
+        }
+        throw new ServiceException(
+                VerificationError.VERIFICATION_NOT_POSSIBLE,
+                "The verification of streamId=%s timed out after %d s waiting for %s.%s"
+                        .formatted(streamId, WAIT_TIMEOUT.toSeconds(), description, lastFailure));
+    }
+}

@@ -1,0 +1,12 @@
+package io.sentinelsync.control.verify;
+
+import io.sentinelsync.core.ErrorCode;
+
+/** Failures and events of a verification. */
+public enum VerificationError implements ErrorCode {
+    /** The node already runs a verification. */
+    VERIFICATION_RUNNING,
+    /** The stream or the source did not reach a state in which they can be compared. */
+    VERIFICATION_NOT_POSSIBLE,
+    VERIFICATION_FOUND_DIFFERENCES
+}

@@ -1,0 +1,261 @@
+package io.sentinelsync.control.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
+import io.sentinelsync.control.migration.RuleSets.CommandResult;
+import io.sentinelsync.control.migration.RuleSets.DeployRequest;
+import io.sentinelsync.control.migration.RuleSets.DeployResult;
+import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rules.RequestContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sequences of operator commands, with the planner running between them. A move takes 10 s and the rollback window 60 s. */
+class DeploymentSequenceTest {
+    private final FakeMetadata metadata = new FakeMetadata();
+    private final List<ErrorCode> events = new ArrayList<>();
+    private final Map<Set<StreamRecord>, MigrationPlanner> planners = new HashMap<>();
+    private List<String> connectedAudiences = List.of("north");
+    private List<String> holdReasons = List.of();
+    private boolean isActiveLost;
+    private final RuleSets ruleSets = new RuleSets(
+            metadata,
+            (code, streamId, message) -> events.add(code),
+            name -> connectedAudiences.stream()
+                    .map(audience ->
+                            new RequestContext("{\"aud\": [\"%s\"]}".formatted(audience), "{}", true, List.of()))
+                    .toList(),
+            "app");
+
+    @BeforeEach
+    void deployFirstVersion() {
+        deployRules("good");
+        events.clear();
+    }
+
+    @Test
+    void queuesDeploymentUntilRollbackWindowEnds() {
+        deployRules("second");
+        runSeconds(20);
+        DeployResult result = deployRules("third");
+        assertThat(result.nextStep()).contains("for at least 50 s more", "Version 3 is queued");
+
+        runSeconds(49);
+        assertThat(getState().isSealing()).isFalse();
+        assertThat(getState().active().version()).isEqualTo(1);
+        runSeconds(2);
+        assertThat(getState().listStreams()).map(StreamRecord::version).containsExactlyInAnyOrder(2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4, 20})
+    void refusesFinishAfterRollbackAndReplacesThatVersion(int secondsBeforeRollback) {
+        deployRules("bad");
+        runSeconds(secondsBeforeRollback);
+        assertThat(applyAction("rollback").nextStep()).doesNotContain("finish", "set --percent");
+        assertThatThrownBy(() -> applyAction("finish")).hasMessageContaining("was rolled back");
+
+        deployRules("corrected");
+        for (int second = 0; second < 100; second++) {
+            runSeconds(1);
+            assertThat(getState().active().version()).isNotEqualTo(2);
+        }
+        assertThat(getState().listStreams()).map(StreamRecord::version).containsExactly(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"set", "finish"})
+    void movesNoUserToVersionThatIsBeingDeleted(String action) {
+        deployRules("bad");
+        runSeconds(20);
+        applyAction("rollback");
+        deployRules("corrected");
+
+        assertThatThrownBy(() -> applyAction(action)).hasMessageContaining("is deleting version=2");
+    }
+
+    @Test
+    void keepsActiveStreamWhenItsRulesAreDeployedAfterRollback() {
+        StreamRecord good = getState().active();
+        deployRules("bad");
+        runSeconds(20);
+        applyAction("rollback");
+
+        assertThat(deployRules("good").message()).contains("version 2 is deleted");
+        runSeconds(20);
+        assertThat(getState().listStreams()).containsExactly(good);
+    }
+
+    @Test
+    void reportsHoldWhenHeldRulesAreDeployedAgain() {
+        holdReasons = List.of("A table is empty.");
+        deployRules("bad");
+        runSeconds(1);
+
+        assertThat(deployRules("bad").holdReason()).contains("`rules migrate confirm --rule-set north`");
+    }
+
+    @Test
+    void checksManualMigrationAgainBeforeItsFirstMove() {
+        deployRules("bad");
+        ruleSets.controlMigration("north", new MigrationCommand("set", 0.0, null));
+        runSeconds(5);
+        holdReasons = List.of("A user who has connected since would lose a table.");
+        applyAction("set");
+        runSeconds(5);
+
+        assertThat(getState().getHoldReason()).isNotNull();
+        assertThat(getState().candidate().highestPermille()).isZero();
+    }
+
+    @Test
+    void holdsRulesWithTheirAudienceAndChecksThemAfterItsConfirmation() {
+        assertThat(deployRules("second", "nroth").holdReason()).contains("refuse 1 of 1");
+        runSeconds(5);
+        assertThat(getState().candidate().highestPermille()).isZero();
+        assertThat(getAudiences()).containsExactly("north");
+        assertThatThrownBy(() -> applyAction("finish")).hasMessageContaining("is held");
+
+        holdReasons = List.of("A table is empty.");
+        applyAction("confirm");
+        runSeconds(5);
+        assertThat(getAudiences()).containsExactly("nroth");
+        assertThat(getState().getHoldReason()).startsWith("A table is empty.");
+
+        applyAction("abort");
+        runSeconds(1);
+        assertThat(getAudiences()).containsExactly("north");
+        assertThat(getState().candidate()).isNull();
+        assertThat(events).contains(ServerError.DEPLOYMENT_HELD, ServerError.TOKEN_POLICY_CHANGED);
+    }
+
+    @Test
+    void discardsRulesWithTheirHeldAudience() {
+        deployRules("second", "nroth");
+        applyAction("abort");
+        runSeconds(1);
+
+        assertThat(getState().candidate()).isNull();
+        assertThat(getState().policyChange()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"second", "queued"})
+    void continuesEarlierMigrationWhenHeldAudienceIsAborted(String rulesOfHeldDeployment) {
+        deployRules("second");
+        runSeconds(2);
+        deployRules(rulesOfHeldDeployment, "nroth");
+        applyAction("abort");
+        runSeconds(100);
+
+        assertThat(getState().listStreams()).map(StreamRecord::version).containsExactly(2);
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @Test
+    void replacesHeldAudienceWithCorrectedOne() {
+        deployRules("second", "nroth");
+
+        assertThat(deployRules("second", "north", "mobile").holdReason()).isNull();
+        runSeconds(100);
+        assertThat(getState().active().version()).isEqualTo(2);
+        assertThatThrownBy(() -> applyAction("abort")).hasMessageContaining("has no migration");
+        assertThat(getAudiences()).containsExactly("north", "mobile");
+    }
+
+    @Test
+    void undoesAudienceThatWasAppliedWithoutConnectedUsers() {
+        connectedAudiences = List.of();
+        assertThat(deployRules("good", "nroth").changed()).isTrue();
+        assertThat(deployRules("good", "nroth").changed()).isFalse();
+        assertThat(events).containsExactly(ServerError.TOKEN_POLICY_CHANGED);
+
+        applyAction("abort");
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @Test
+    void holdsAbortThatWouldRefuseUsersOfNewAudience() {
+        deployRules("good", "north", "mobile");
+        connectedAudiences = List.of("north", "mobile");
+
+        assertThat(applyAction("abort").holdReason()).contains("refuse 1 of 2", "aud=[mobile]");
+        assertThat(getAudiences()).containsExactly("north", "mobile");
+    }
+
+    @Test
+    void refusesConfirmationOfAudienceThatAnotherRuleSetHasTaken() {
+        deployRules("good", "south");
+        ruleSets.deployRules("south", createRequest("good"), 0);
+
+        assertThatThrownBy(() -> applyAction("confirm")).hasMessageContaining("belongs to ruleSet=south");
+    }
+
+    @Test
+    void rebuildsActiveRulesWhenLossFollowsHeldAudience() {
+        deployRules("second", "nroth");
+        isActiveLost = true;
+        runSeconds(30);
+
+        assertThat(getState().listStreams()).map(StreamRecord::id).containsExactly(new StreamId(1));
+        assertThat(getState().active().rulesText()).contains("good");
+    }
+
+    private DeployResult deployRules(String column, String... audiences) {
+        return ruleSets.deployRules("north", createRequest(column, audiences), 0);
+    }
+
+    private static DeployRequest createRequest(String column, String... audiences) {
+        return new DeployRequest(
+                "{config: {edition: 3}, streams: {s: {query: 'SELECT _id AS id, %s FROM jobs'}}}".formatted(column),
+                null,
+                audiences.length == 0 ? null : List.of(audiences),
+                null,
+                false,
+                false,
+                10.0,
+                60.0);
+    }
+
+    private CommandResult applyAction(String action) {
+        return ruleSets.controlMigration("north", new MigrationCommand(action, 50.0, null));
+    }
+
+    private RuleSetState getState() {
+        return RuleSetState.findIn(metadata.getSnapshot(), "north").orElseThrow();
+    }
+
+    private List<String> getAudiences() {
+        return getState().tokenPolicy().audiences();
+    }
+
+    private void runSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            RuleSetState next = planners.computeIfAbsent(
+                            getState().listStreams(),
+                            streams -> new MigrationPlanner(() -> new StreamId(1), state -> Optional.of(holdReasons)))
+                    .planStep(getState(), this::getHealth, 1);
+            metadata.update(next::writeTo).join();
+        }
+    }
+
+    private StreamHealth getHealth(StreamRecord stream) {
+        boolean isLost = isActiveLost && stream.version() == 1;
+        return new StreamHealth(!isLost, isLost, stream.sealRequested() ? OptionalLong.of(1) : OptionalLong.empty());
+    }
+}

@@ -1,0 +1,162 @@
+package io.sentinelsync.control.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
+import io.sentinelsync.core.StreamId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MigrationPlannerTest {
+    private static final StreamRecord OLD = new StreamRecord(new StreamId(1), "north", 1, "old rules", false);
+    private static final StreamRecord NEW = new StreamRecord(new StreamId(2), "north", 2, "new rules", false);
+    private static final long FINAL_CHECKPOINT_ID = 900;
+
+    private Optional<List<String>> holdReasons = Optional.of(List.of());
+    private final MigrationPlanner planner = new MigrationPlanner(() -> new StreamId(3), ignored -> holdReasons);
+    private final Set<StreamId> laggingStreams = new HashSet<>();
+    private final Set<StreamId> lostStreams = new HashSet<>();
+    private boolean sealsComplete = true;
+    private RuleSetState state = new RuleSetState(TokenPolicy.ofAudience("north"), OLD, null, 0)
+            .startMigration(new Migration.Deployment(NEW, false, new Migration.Pace(10, 5)));
+
+    @Test
+    void movesUsersAtPaceOnlyWhileCandidateIsCurrent() {
+        laggingStreams.add(NEW.id());
+        runSeconds(30);
+        assertThat(state.candidate().permille()).isZero();
+
+        laggingStreams.clear();
+        runSeconds(3);
+        assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    @Test
+    void dropsOldStreamOnlyAfterRollbackPeriodAndSeal() {
+        sealsComplete = false;
+        runSeconds(14);
+        assertThat(state.isSealing()).isFalse();
+        runSeconds(30);
+        assertThat(state.active()).isEqualTo(OLD.withSealRequested());
+
+        sealsComplete = true;
+        runSeconds(1);
+        assertThat(state).isEqualTo(new RuleSetState(TokenPolicy.ofAudience("north"), NEW, null, FINAL_CHECKPOINT_ID));
+    }
+
+    @Test
+    void keepsCandidateAndHighestShareAfterRollback() {
+        runSeconds(4);
+        applyAction("rollback");
+        runSeconds(60);
+
+        assertThat(state.candidate().permille()).isZero();
+        assertThat(state.candidate().highestPermille()).isEqualTo(400);
+    }
+
+    @Test
+    void raisesFloorWhenAbortedCandidateHasServedUsers() {
+        runSeconds(4);
+        applyAction("abort");
+        runSeconds(10);
+
+        assertThat(state).isEqualTo(new RuleSetState(TokenPolicy.ofAudience("north"), OLD, null, FINAL_CHECKPOINT_ID));
+    }
+
+    @Test
+    void abortsUnusedCandidateThatCannotSeal() {
+        sealsComplete = false;
+        applyAction("abort");
+        runSeconds(1);
+
+        assertThat(state).isEqualTo(new RuleSetState(TokenPolicy.ofAudience("north"), OLD, null, 0));
+    }
+
+    @Test
+    void holdsShareWhilePaused() {
+        runSeconds(2);
+        applyAction("pause");
+        runSeconds(60);
+        applyAction("resume");
+        runSeconds(1);
+
+        assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    @Test
+    void rebuildsNewRulesWhenBothStreamsAreLost() {
+        runSeconds(2);
+        lostStreams.addAll(List.of(OLD.id(), NEW.id()));
+        runSeconds(30);
+
+        assertThat(state.listStreams())
+                .containsExactly(new StreamRecord(new StreamId(3), "north", 3, "new rules", false));
+    }
+
+    @Test
+    void rebuildsActiveRulesWhenLossFollowsRollback() {
+        runSeconds(2);
+        applyAction("rollback");
+        lostStreams.add(OLD.id());
+        runSeconds(30);
+
+        assertThat(state.listStreams())
+                .containsExactly(new StreamRecord(new StreamId(3), "north", 2, "old rules", false));
+    }
+
+    @Test
+    void movesNoUserUntilRowCountsAreComparedAndTheirLossIsConfirmed() {
+        holdReasons = Optional.empty();
+        applyAction("finish");
+        runSeconds(30);
+        holdReasons = Optional.of(List.of("The table is empty."));
+        runSeconds(1);
+        holdReasons = Optional.of(List.of());
+        applyAction("resume");
+        runSeconds(30);
+        assertThat(state.getHoldReason()).startsWith("The table is empty.");
+        assertThat(state.candidate().highestPermille()).isZero();
+
+        applyAction("confirm");
+        runSeconds(3);
+
+        assertThat(state.getHoldReason()).isNull();
+        assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    @Test
+    void rebuildsActiveRulesWhenLossFollowsHold() {
+        holdReasons = Optional.of(List.of("The table is empty."));
+        runSeconds(1);
+        holdReasons = Optional.of(List.of());
+        lostStreams.add(OLD.id());
+        runSeconds(30);
+
+        assertThat(state.listStreams())
+                .containsExactly(new StreamRecord(new StreamId(3), "north", 2, "old rules", false));
+    }
+
+    private void applyAction(String action) {
+        state = new MigrationCommand(action, null, null).applyTo(state, List.of());
+    }
+
+    private void runSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            state = planner.planStep(state, this::getHealth, 1);
+        }
+    }
+
+    private StreamHealth getHealth(StreamRecord stream) {
+        boolean isLost = lostStreams.contains(stream.id());
+        return new StreamHealth(
+                !isLost && !laggingStreams.contains(stream.id()),
+                isLost,
+                stream.sealRequested() && sealsComplete ? OptionalLong.of(FINAL_CHECKPOINT_ID) : OptionalLong.empty());
+    }
+}

@@ -1,0 +1,53 @@
+package io.sentinelsync.control.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RowLossesTest {
+    /** {@code rowCounts} lists {@code table=count}, with a tilde before a lookup. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            jobs            | members | jobs=50 ~members=10     | ''
+            jobs            | members | jobs=49 ~members=10     | The rows of the table jobs would fall from 100 to 49.
+            job AS jobs     | members | ~members=10             | The rows of the table jobs would fall from 100 to 0.
+            "jo%"           | members | ~members=10             | The rows of the table jobs would fall from 100 to 0.
+            job             | members | ~members=10             | The rows of the table jobs would fall from 100 to 0, and the table job is new and has none.
+            "jbo%"          | members | ~members=10             | The rows of the table jobs would fall from 100 to 0, and the wildcard jbo% is new and has none.
+            jobs            | members | jobs=100                | The rows of the lookup of members would fall from 10 to 0.
+            jobs            | member  | jobs=100                | The rows of the lookup of members would fall from 10 to 0, and the lookup of member is new and has none.
+            jobs AS tasks   | members | tasks=100 ~members=10   | ''
+            archive AS jobs | teams   | jobs=100 ~teams=1       | ''
+            unused          | members | ~members=10             | ''
+            """)
+    void reportsLossesThatSuggestMisspelledNames(String from, String lookup, String rowCounts, String expected) {
+        RowLosses.Version serving = createVersion("jobs", "members", "jobs=100 ~members=10");
+
+        assertThat(String.join(" ", RowLosses.describeLosses(serving, createVersion(from, lookup, rowCounts))))
+                .isEqualTo(expected);
+    }
+
+    private static RowLosses.Version createVersion(String from, String lookup, String rowCounts) {
+        String rules = """
+                config: {edition: 3}
+                streams:
+                  s:
+                    queries:
+                      - SELECT _id AS id FROM %s WHERE crew IN (SELECT crew FROM %s WHERE user = auth.user_id())
+                      - SELECT _id AS id FROM unused
+                """.formatted(from, lookup);
+        Map<OutputTable, Long> counts = new HashMap<>();
+        Splitter.on(' ')
+                .withKeyValueSeparator('=')
+                .split(rowCounts)
+                .forEach((name, count) ->
+                        counts.put(new OutputTable(name.replace("~", ""), name.startsWith("~")), Long.valueOf(count)));
+        return new RowLosses.Version(RulesCompiler.compileRules(rules, "rules.yaml", "app"), counts);
+    }
+}

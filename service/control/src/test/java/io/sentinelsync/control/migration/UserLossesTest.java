@@ -1,0 +1,153 @@
+package io.sentinelsync.control.migration;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rules.BucketRow;
+import io.sentinelsync.rules.RequestContext;
+import io.sentinelsync.rules.Subscription;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.bson.RawBsonDocument;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UserLossesTest {
+    private static final int USER_COUNT = 20;
+    private static final int MAX_READ_ROW_COUNT = 30;
+    private static final String RULES = """
+            config: {edition: 3}
+            streams:
+              own:
+                auto_subscribe: true
+                query: SELECT _id AS id FROM jobs WHERE owner = auth.parameter('employee')
+              supervised:
+                auto_subscribe: true
+                query: SELECT _id AS id FROM jobs WHERE auth.parameter('role') = 'supervisor'
+              crew:
+                auto_subscribe: true
+                query: SELECT _id AS id FROM sites WHERE crew IN (SELECT crew FROM members WHERE owner = auth.user_id())
+              stock:
+                query: SELECT _id AS id FROM parts WHERE crew = subscription.parameter('crew')
+              manuals:
+                auto_subscribe: true
+                query: SELECT _id AS id FROM manuals WHERE crew = connection.parameter('crew')
+              catalog:
+                auto_subscribe: true
+                query: SELECT _id AS id FROM catalog
+            """;
+
+    /** One user is a supervisor. */
+    private static final List<RequestContext> USERS = IntStream.range(0, USER_COUNT)
+            .mapToObj(index -> new RequestContext(
+                    "{\"sub\": \"u%d\", \"employee\": \"u%d\", \"role\": \"%s\"}"
+                            .formatted(index, index, index == 0 ? "supervisor" : "technician"),
+                    "{\"crew\": \"a\"}",
+                    true,
+                    List.of(new Subscription("stock", "{\"crew\": \"a\"}", null))))
+            .toList();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'employee'                     | 'emplyee'                     | jobs    | 20 | 19
+            'employee'                     | 'role'                        | jobs    | 20 | 19
+            'role'                         | 'rol'                         | jobs    | 1  | 1
+            auth.user_id()                 | auth.parameter('id')          | sites   | 20 | 20
+            subscription.parameter('crew') | subscription.parameter('crw') | parts   | 20 | 20
+            stock:                         | stok:                         | parts   | 20 | 20
+            connection.parameter('crew')   | connection.parameter('crw')   | manuals | 20 | 20
+            """)
+    void reportsTableThatUsersLose(String original, String replacement, String table, int userCount, int lossCount) {
+        assertThat(describeLosses(RULES.replace(original, replacement)))
+                .singleElement()
+                .asString()
+                .startsWith("Of %d sampled users with rows of the table %s ".formatted(userCount, table))
+                .contains(" %d would lose".formatted(lossCount));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            auth.parameter('employee') | auth.user_id()
+            own:                       | renamed:
+            FROM catalog               | FROM catalog AS products
+            FROM jobs WHERE owner      | FROM jobs WHERE owner != 'u7' AND owner
+            id FROM catalog            | id FROM catalog WHERE owner IN ROW('u0', 'u1', 'u2', 'u3', 'u4', 'u5', 'u6', 'u7')
+            """)
+    void acceptsChangeThatKeepsMostRowsOfMostUsersOrRemovesTable(String original, String replacement) {
+        assertThat(describeLosses(RULES.replace(original, replacement))).isEmpty();
+    }
+
+    @Test
+    void doesNotMistakeUnreadRowsOfSharedBucketForLoss() {
+        String merged = RULES.replace(
+                "query: SELECT _id AS id FROM catalog",
+                "queries: [SELECT _id AS id FROM catalog, SELECT _id AS id FROM manuals]");
+
+        assertThat(describeLosses(merged.replace("connection.parameter('crew')", "connection.parameter('unused')")))
+                .isEmpty();
+    }
+
+    @Test
+    void reportsUserWhoWouldExceedBucketLimit() {
+        String crews = IntStream.rangeClosed(0, SyncRules.MAX_BUCKETS_PER_CONNECTION)
+                .boxed()
+                .toList()
+                .toString();
+        var user = new RequestContext("{\"sub\": \"u1\", \"crews\": %s}".formatted(crews), "{}", true, List.of());
+        String candidate = RULES.replace("= connection.parameter('crew')", "IN auth.parameter('crews')");
+
+        assertThat(UserLosses.describeLosses(List.of(user), createVersion(RULES), createVersion(candidate)))
+                .singleElement()
+                .asString()
+                .startsWith("Of 1 sampled users, 1 could no longer sync");
+    }
+
+    private static List<String> describeLosses(String candidateRules) {
+        return UserLosses.describeLosses(USERS, createVersion(RULES), createVersion(candidateRules));
+    }
+
+    private static UserLosses.Version createVersion(String text) {
+        SyncRules rules = RulesCompiler.compileRules(text, "rules.yaml", "app");
+        ListMultimap<String, BucketRow> rows = ArrayListMultimap.create();
+        for (String collection : List.of("catalog", "jobs", "sites", "members", "parts", "manuals")) {
+            for (int index = 0; index < 3 * USER_COUNT; index++) {
+                var bson = RawBsonDocument.parse(
+                                "{_id: 'd%d', owner: 'u%d', crew: 'a'}".formatted(index, index % USER_COUNT))
+                        .getByteBuffer();
+                rules.evaluateDocument(collection, Bytes.wrap(Arrays.copyOf(bson.array(), bson.limit())))
+                        .forEach(row -> rows.put(row.bucket(), row));
+            }
+        }
+        return new UserLosses.Version(rules, new MemoryBucketContents(rows));
+    }
+
+    private record MemoryBucketContents(ListMultimap<String, BucketRow> rows) implements BucketContents {
+        @Override
+        public Map<String, List<Bytes>> readLookups(List<String> lookupBuckets) {
+            return Maps.toMap(lookupBuckets, bucket -> Lists.transform(rows.get(bucket), BucketRow::data));
+        }
+
+        @Override
+        public List<RowSample> sampleRows(List<String> buckets) {
+            return buckets.stream()
+                    .map(rows::get)
+                    .map(bucketRows -> new RowSample(
+                            bucketRows.stream()
+                                    .limit(MAX_READ_ROW_COUNT)
+                                    .collect(groupingBy(BucketRow::table, counting())),
+                            Math.max(0, bucketRows.size() - MAX_READ_ROW_COUNT)))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.sentinelsync.control.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Json;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoadConditionsTest {
+    private static final Instant NOW = Instant.ofEpochSecond(1000);
+
+    @Test
+    void reportsLatencyOnlyWhileItLasts() {
+        BiFunction<Long, Long, LoadSample> p99 = (endSecond, millis) ->
+                new LoadSample(endSecond, 0, millis == 0 ? Map.of() : Map.of(1000 * millis, 1L), Map.of(), 0, 1);
+
+        assertThat(listCodes(p99, List.of(20L, 20L, 5000L))).isEmpty();
+        assertThat(listCodes(p99, List.of(1500L, 0L, 1500L, 0L))).containsExactly("CRITICAL SLOW_CONFIRMATIONS");
+        assertThat(listCodes(p99, List.of(1500L, 1500L, 20L))).isEmpty();
+        assertThat(listCodes(p99, Collections.nCopies(9, 400L))).isEmpty();
+        assertThat(listCodes(p99, Collections.nCopies(10, 400L))).containsExactly("WARNING SLOW_CONFIRMATIONS");
+    }
+
+    @Test
+    void reportsSustainedFailuresWithLimitByCause() {
+        assertThat(listCodes(createFailures("LIMIT_EXCEEDED"), Collections.nCopies(5, 2L)))
+                .containsExactly("CRITICAL REQUESTS_FAILING");
+        assertThat(listCodes(createFailures("GATEWAY_UNAVAILABLE"), List.of(0L, 0L, 50_000L, 0L)))
+                .isEmpty();
+        assertThat(listCodes(createFailures("LIMIT_EXCEEDED"), List.of(70L, 70L, 0L, 0L, 0L, 0L, 0L)))
+                .isEmpty();
+        assertThat(listCodes(createFailures("TOKEN_EXPIRED"), Collections.nCopies(5, 10L)))
+                .isEmpty();
+        assertThat(listCodes(createFailures("TOKEN_EXPIRED"), Collections.nCopies(5, 70L)))
+                .containsExactly("CRITICAL REQUESTS_FAILING");
+    }
+
+    @Test
+    void reportsFailingStorageReads() {
+        assertThat(listCodes(
+                        (endSecond, count) -> new LoadSample(endSecond, 0, Map.of(), Map.of(), count, 1),
+                        List.of(20L, 20L)))
+                .containsExactly("CRITICAL STORAGE_READS_FAILING");
+    }
+
+    @Test
+    void mergesSampleOfFeatureLevel1() {
+        LoadSample earlierRelease = Json.decode(Bytes.fromUtf8("""
+                {"endSecond": 2, "sentinelWriteCount": 4, "confirmationCounts": {"1000": 2}}"""), LoadSample.class);
+
+        assertThat(earlierRelease.mergeWith(new LoadSample(2, 0, Map.of(1000L, 1L), Map.of("X", 1L), 3, 1)))
+                .isEqualTo(new LoadSample(2, 4, Map.of(1000L, 3L), Map.of("X", 1L), 3, 2));
+    }
+
+    private static BiFunction<Long, Long, LoadSample> createFailures(String code) {
+        return (endSecond, count) -> new LoadSample(endSecond, 0, Map.of(), Map.of(code, count), 0, 1);
+    }
+
+    /** Creates one sample for each of {@code values}, the last of which ends now. */
+    private static List<String> listCodes(BiFunction<Long, Long, LoadSample> factory, List<Long> values) {
+        List<LoadSample> samples = IntStream.range(0, values.size())
+                .mapToObj(index -> factory.apply(
+                        NOW.getEpochSecond() - (values.size() - 1L - index) * LoadSample.INTERVAL_SECONDS,
+                        values.get(index)))
+                .toList();
+        return LoadConditions.listConditions(samples, Map.of(), NOW).stream()
+                .map(condition -> condition.severity() + " " + condition.code())
+                .toList();
+    }
+}

@@ -1,0 +1,49 @@
+package io.sentinelsync.control.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterSettings;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.node.ClusterNode;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeReporterTest {
+    @Test
+    void isNotReadyWhileAssignedLogIsNotOpen(@TempDir Path directory) {
+        var nodeId = new NodeId("node-1");
+        var stream = new StreamRecord(new StreamId(1), "default", 1, "", false);
+        try (Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
+                ClusterNode node = ClusterNode.start(
+                        ClusterSettings.createDefault(nodeId, directory, List.of(new Member(nodeId, rpc.getAddress()))),
+                        rpc,
+                        new SimpleMeterRegistry(),
+                        failure -> {});
+                var reporter = new NodeReporter(node, new NodeProfile(directory, "", 0, List.of()), null, () -> 0)) {
+            Metadata metadata = node.getMetadata();
+            metadata.update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream))
+                    .join();
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() ->
+                            !metadata.getSnapshot().list(StreamPlacement.TABLE).isEmpty());
+
+            assertThat(reporter.isReady()).isFalse();
+
+            metadata.update((snapshot, changes) -> changes.remove(StreamRecord.TABLE.getKey(stream.id())))
+                    .join();
+            await().atMost(Duration.ofMinutes(1)).until(reporter::isReady);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.sentinelsync.control.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.CollectionListing;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import io.sentinelsync.stream.feed.Feeds;
+import io.sentinelsync.stream.feed.PartitionFeed;
+import io.sentinelsync.stream.feed.PartitionListener;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SourceComparisonTest {
+    private static final SyncRules RULES = RulesCompiler.compileRules("""
+            config:
+              edition: 3
+            streams:
+              jobs:
+                auto_subscribe: true
+                query: SELECT _id AS id, note FROM jobs
+            """, "rules.yaml", "app");
+
+    private final Deque<Chunk> chunks = new ArrayDeque<>();
+    private final List<Operation> pendingOperations = new ArrayList<>();
+    private PartitionListener listener;
+    private long counter = 10;
+
+    @Test
+    void namesMissingStaleAndSurplusRowsButNotRowsThatChangedOrCameFromALaggingServer(@TempDir Path directory)
+            throws InterruptedException {
+        chunks.add(createChunk(9, "equal=old"));
+        chunks.add(createChunk(100, "equal=1", "stale=2", "missing=1", "racing=2"));
+        List<String> differences = new ArrayList<>();
+        try (var resources = new RocksResources(16 << 20);
+                var matcher = new RowMatcher(resources, directory.resolve("matcher"));
+                var comparison = new SourceComparison(createSource(), createFeeds(), new StreamId(1), RULES, matcher)) {
+            comparison.scanSource(documentCount -> {});
+            createPuts("equal=1", "stale=1", "surplus=1", "racing=1")
+                    .forEach(put -> matcher.addStoredRow(
+                            put.bucket(), put.rowKey(), put.data().computeHash()));
+            // The source scan saw this write, but it reaches the log only after both scans.
+            pendingOperations.addAll(createPuts("racing=2"));
+
+            assertThat(comparison.compareRows(differences::add)).isEqualTo(1);
+        }
+        assertThat(differences)
+                .satisfiesExactlyInAnyOrder(
+                        text -> assertThat(text)
+                                .startsWith("collection=jobs document={\"_id\": \"stale\"}")
+                                .endsWith("is stored with other data"),
+                        text -> assertThat(text)
+                                .startsWith("collection=jobs document={\"_id\": \"missing\"}")
+                                .endsWith("is not stored"),
+                        text -> assertThat(text)
+                                .startsWith("table=jobs id=surplus")
+                                .endsWith("no source document yields it"));
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    /** Each read of the sentinel is followed by two bumps and a checkpoint with the pending operations. */
+    private Source createSource() {
+        return Reflection.newProxy(Source.class, (proxy, method, arguments) -> switch (method.getName()) {
+            case "readSentinel" -> {
+                counter += 2;
+                listener.onBatch(new FeedEntry(createHead(), List.copyOf(pendingOperations), List.of()));
+                yield encodeSentinel(counter - 2);
+            }
+            case "listCollections" ->
+                new CollectionListing(encodeSentinel(counter), List.of(new CollectionInfo("jobs", "")), false, null);
+            case "readChunk" -> chunks.remove();
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+    }
+
+    private Feeds createFeeds() {
+        return Reflection.newProxy(Feeds.class, (proxy, method, arguments) -> switch (method.getName()) {
+            case "readLatestHead" -> CompletableFuture.completedFuture(createHead());
+            case "subscribePartitions" -> {
+                listener = (PartitionListener) arguments[3];
+                yield (PartitionFeed) () -> {};
+            }
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+    }
+
+    private StreamHead createHead() {
+        return new StreamHead(new LogPosition(counter, 0), 0, counter << 16, counter, StreamState.STREAMING);
+    }
+
+    private static List<Operation> createPuts(String... documents) {
+        var evaluator = new DocumentEvaluator(RULES::evaluateDocument, null, null);
+        return createChunk(1, documents).documents().stream()
+                .map(scanned -> evaluator.evaluateDocument("jobs", scanned.key(), scanned.document()))
+                .flatMap(document -> document.rows().stream())
+                .map(row -> new Operation(row.bucket(), 1, Operation.Kind.PUT, 0, row.rowKey(), row.data()))
+                .toList();
+    }
+
+    /** Each of {@code documents} is written {@code id=note}. */
+    private static Chunk createChunk(long sentinelCounter, String... documents) {
+        List<Chunk.ScannedDocument> scanned = new ArrayList<>();
+        for (String document : documents) {
+            var id = new BsonString(document.substring(0, document.indexOf('=')));
+            scanned.add(new Chunk.ScannedDocument(
+                    DocumentKey.fromBsonValue(id),
+                    RawBson.encodeDocument(new BsonDocument("_id", id).append("note", new BsonString(document)))));
+        }
+        return new Chunk(encodeSentinel(sentinelCounter), scanned, KeyRange.ALL, null);
+    }
+
+    private static Bytes encodeSentinel(long sentinelCounter) {
+        return new SentinelDocument(1, sentinelCounter, 1, List.of(), List.of()).toBytes();
+    }
+}

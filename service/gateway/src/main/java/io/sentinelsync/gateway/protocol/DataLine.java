@@ -1,0 +1,117 @@
+package io.sentinelsync.gateway.protocol;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.RowKey;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Operations of one bucket. An instance is shared by all its recipients and caches its encoded forms. */
+public final class DataLine implements SyncLine {
+    private final String bucket;
+    private final long after;
+    private final boolean hasMore;
+    private final List<Operation> operations;
+    private final int estimatedSize;
+    // Threads that race to fill a cache compute equal values.
+    private volatile @Nullable Bytes json;
+    private volatile @Nullable Bytes bson;
+    private volatile @Nullable Bytes deflatedJson;
+    private volatile @Nullable Bytes deflatedBson;
+
+    /** {@code bucket} is the name that tablets see, and {@code operations} is not empty. */
+    public DataLine(String bucket, long after, boolean hasMore, List<Operation> operations) {
+        this.bucket = bucket;
+        this.after = after;
+        this.hasMore = hasMore;
+        this.operations = operations;
+        int size = 128 + bucket.length();
+        for (Operation operation : operations) {
+            size += 128 + operation.rowKey().length() + operation.data().length() * 9 / 8;
+        }
+        this.estimatedSize = size;
+    }
+
+    public String getBucket() {
+        return bucket;
+    }
+
+    /** Returns the ID of the bucket's operation that precedes the line. */
+    public long getAfterOpId() {
+        return after;
+    }
+
+    public long getLastOpId() {
+        return operations.get(operations.size() - 1).opId();
+    }
+
+    /** Returns whether the line starts with the bucket's first operation above {@code afterOpId}. */
+    public boolean startsAfter(long afterOpId) {
+        return after <= afterOpId && afterOpId < operations.get(0).opId();
+    }
+
+    @Override
+    public int estimateSize() {
+        return estimatedSize;
+    }
+
+    @Override
+    public Bytes encode(Encoding encoding) {
+        Bytes encoded = encoding == Encoding.BSON ? bson : json;
+        if (encoded == null) {
+            encoded = encoding.encodeLine("data", estimatedSize, this::writeTo);
+            if (encoding == Encoding.BSON) {
+                bson = encoded;
+            } else {
+                json = encoded;
+            }
+        }
+        return encoded;
+    }
+
+    /** Returns the line as DEFLATE blocks that refer to no earlier output. */
+    Bytes getDeflatedBytes(Encoding encoding) {
+        Bytes deflated = encoding == Encoding.BSON ? deflatedBson : deflatedJson;
+        if (deflated == null) {
+            deflated = GzipBodyEncoder.deflateIndependently(encode(encoding));
+            if (encoding == Encoding.BSON) {
+                deflatedBson = deflated;
+            } else {
+                deflatedJson = deflated;
+            }
+        }
+        return deflated;
+    }
+
+    private void writeTo(DocumentWriter writer) throws IOException {
+        writer.startObject();
+        writer.writeName("bucket").writeString(bucket);
+        writer.writeName("after").writeId(after);
+        writer.writeName("next_after").writeId(getLastOpId());
+        writer.writeName("has_more").writeBoolean(hasMore);
+        writer.writeName("data").startArray();
+        for (Operation operation : operations) {
+            writeOperation(operation, writer);
+        }
+        writer.endArray();
+        writer.endObject();
+    }
+
+    private static void writeOperation(Operation operation, DocumentWriter writer) throws IOException {
+        writer.startObject();
+        writer.writeName("op_id").writeId(operation.opId());
+        writer.writeName("op").writeString(operation.kind().name());
+        if (operation.kind() == Operation.Kind.PUT || operation.kind() == Operation.Kind.REMOVE) {
+            RowKey rowKey = RowKey.decode(operation.rowKey());
+            writer.writeName("object_type").writeString(rowKey.table());
+            writer.writeName("object_id").writeString(rowKey.id());
+            writer.writeName("subkey").writeString(rowKey.subkey());
+        }
+        writer.writeName("checksum").writeInt(operation.checksum());
+        if (operation.kind() == Operation.Kind.PUT) {
+            writer.writeName("data").writeUtf8(operation.data());
+        }
+        writer.endObject();
+    }
+}

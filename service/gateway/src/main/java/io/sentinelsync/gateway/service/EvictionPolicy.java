@@ -1,0 +1,51 @@
+package io.sentinelsync.gateway.service;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a node that has lost its cluster sends its clients away. The node cannot tell its own partition from an
+ * outage or an overload of all nodes, in which its clients would have nowhere to go. A load balancer can, and reports the
+ * number of ready nodes with each check. Time is counted in ticks of 100 ms. Thread-safe.
+ */
+final class EvictionPolicy {
+    /** Two checks of the load balancer, after which its count excludes the nodes that lost the cluster at the same time. */
+    private static final int CONFIRMED_DELAY_TICKS = 5;
+
+    private static final int UNCONFIRMED_DELAY_TICKS = 30;
+
+    /** How long a report of the load balancer, or a sign of an outage of all nodes, stays valid. */
+    private static final int EVIDENCE_TICKS = 50;
+
+    private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private long tickCount;
+    private long lastTickNanos;
+    private int readyNodeCount;
+    private long reportExpiryTick;
+    private long outageExpiryTick;
+    private long isolatedTicks;
+    private boolean isEvicting;
+
+    /** {@code count} includes this node until the load balancer has seen that it is not ready. */
+    synchronized void recordReadyNodeCount(int count) {
+        readyNodeCount = count;
+        reportExpiryTick = tickCount + EVIDENCE_TICKS;
+    }
+
+    /** Advances by one tick. Once the result is true, it stays so until {@code isIsolated} is false. */
+    synchronized boolean shouldEvictClients(boolean isIsolated, long nowNanos) {
+        // A late tick means a pause or a lack of CPU, either of which also explains the missing heartbeats.
+        boolean isLate = tickCount > 0 && nowNanos - lastTickNanos > MAX_TICK_INTERVAL_NANOS;
+        lastTickNanos = nowNanos;
+        boolean hasReport = tickCount++ < reportExpiryTick;
+        boolean lacksReadyNode = hasReport && readyNodeCount == 0;
+        if (isLate || lacksReadyNode) {
+            outageExpiryTick = tickCount + EVIDENCE_TICKS;
+        }
+        isolatedTicks = isIsolated && !lacksReadyNode ? isolatedTicks + 1 : 0;
+        boolean isConfirmed = hasReport && readyNodeCount > 1 && tickCount > outageExpiryTick;
+        isEvicting = isIsolated
+                && (isEvicting || isolatedTicks > (isConfirmed ? CONFIRMED_DELAY_TICKS : UNCONFIRMED_DELAY_TICKS));
+        return isEvicting;
+    }
+}

@@ -1,0 +1,49 @@
+package io.sentinelsync.gateway.service;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this node has lost its cluster. Missing heartbeats only raise a suspicion. It counts once a
+ * linearizable metadata read has not succeeded for a second, which covers a metadata election, or for half of that if no
+ * other node answers, because a node that cannot read cannot admit tablets either.
+ * Time is counted in ticks, so that a pause of the process is not taken for an outage. Not thread-safe.
+ */
+final class IsolationDetector {
+    enum Suspicion {
+        NONE,
+        /** Half of the nodes that hold data are unreachable, or no feed is live. */
+        PARTIAL,
+        /** No other node that holds data is reachable. */
+        TOTAL
+    }
+
+    private static final int TIMEOUT_TICKS = 10;
+    private static final int TOTAL_TIMEOUT_TICKS = 5;
+
+    private final Supplier<CompletableFuture<?>> metadataReader;
+    private @Nullable CompletableFuture<?> probe;
+    private int suspectedTicks;
+
+    IsolationDetector(Supplier<CompletableFuture<?>> metadataReader) {
+        this.metadataReader = metadataReader;
+    }
+
+    /** Advances by one tick and returns whether the node is isolated. */
+    boolean detectIsolation(Suspicion suspicion) {
+        if (suspicion == Suspicion.NONE) {
+            probe = null;
+            suspectedTicks = 0;
+            return false;
+        }
+        if (probe == null || probe.isDone()) {
+            if (probe != null && !probe.isCompletedExceptionally()) {
+                suspectedTicks = 0;
+            }
+            probe = metadataReader.get();
+        }
+        suspectedTicks = Math.min(suspectedTicks + 1, TIMEOUT_TICKS);
+        return suspectedTicks >= (suspicion == Suspicion.TOTAL ? TOTAL_TIMEOUT_TICKS : TIMEOUT_TICKS);
+    }
+}

@@ -1,0 +1,2 @@
+/** Starts the gateway, and decides which clients it should hold. */
+package io.sentinelsync.gateway.service;

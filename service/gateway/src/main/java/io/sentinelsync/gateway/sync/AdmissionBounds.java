@@ -1,0 +1,116 @@
+package io.sentinelsync.gateway.sync;
+
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Finds, for a connecting client, a checkpoint ID that is no lower than any that its user can have seen (I7).
+ *
+ * <p>That is the highest head of the streams that may have served the user. If a stream to which the user is no longer
+ * routed does not report its head, a checkpoint request replaces it: the answer is a bump that started after the connect,
+ * and exceeds that stream's fence, so it is above every checkpoint that either stream had published by then.
+ */
+final class AdmissionBounds {
+    /** {@code heads} lacks a stream whose head was replaced by a checkpoint request. */
+    record Bound(long checkpointId, Map<StreamId, StreamHead> heads) {}
+
+    private record UnroutedRead(
+            long userKey,
+            StreamId streamId,
+            CompletableFuture<Long> read,
+            CompletableFuture<Long> answer,
+            long startedAtNanos) {}
+
+    private final SyncEnvironment environment;
+    private final Executor hubExecutor;
+    private final StreamRouter router;
+    private final CheckpointRequests requests;
+    /** One entry for each connect of the last {@link StreamRouter#UNROUTED_STREAM_TIMEOUT}, at most. */
+    private List<UnroutedRead> unroutedReads = new ArrayList<>();
+
+    AdmissionBounds(
+            SyncEnvironment environment, Executor hubExecutor, StreamRouter router, CheckpointRequests requests) {
+        this.environment = environment;
+        this.hubExecutor = hubExecutor;
+        this.router = router;
+        this.requests = requests;
+    }
+
+    /** Thread-safe. {@code routing} must have been read after the connect. */
+    CompletableFuture<Bound> readBound(RuleSetRecord routing, long userKey) {
+        Map<StreamId, StreamHead> heads = new ConcurrentHashMap<>(2);
+        CompletableFuture<Long> highestId = CompletableFuture.completedFuture(routing.floorCheckpointId());
+        for (StreamId streamId : routing.getPossibleStreams(userKey)) {
+            CompletableFuture<Long> read = environment
+                    .feeds()
+                    .readLatestHead(streamId)
+                    .thenCompose(head -> {
+                        heads.put(streamId, head);
+                        return readStreamBound(routing.name(), head);
+                    });
+            boolean isRouted = streamId.equals(routing.getRoutedStream(userKey));
+            highestId = highestId.thenCombine(isRouted ? read : addFallback(userKey, streamId, read), Math::max);
+        }
+        return highestId.thenApply(checkpointId -> new Bound(checkpointId, Map.copyOf(heads)));
+    }
+
+    void onTick(long nowNanos) {
+        List<UnroutedRead> pendingReads = unroutedReads;
+        unroutedReads = new ArrayList<>();
+        for (UnroutedRead pending : pendingReads) {
+            if (pending.answer().isDone()) {
+                continue;
+            }
+            if (pending.read().isCompletedExceptionally()
+                    || router.isFenced(pending.streamId())
+                    || nowNanos - pending.startedAtNanos() >= StreamRouter.UNROUTED_STREAM_TIMEOUT.toNanos()) {
+                try {
+                    requests.addRequest(pending.userKey(), pending.answer());
+                } catch (ServiceException e) {
+                    pending.answer().completeExceptionally(e);
+                }
+            } else {
+                unroutedReads.add(pending);
+            }
+        }
+    }
+
+    /**
+     * A stream that may have lost the end of its log raises the rule set's floor and then seals itself. The caller's
+     * routing can be from before both steps, so a sealed head counts only together with a floor that is read after it.
+     */
+    private CompletableFuture<Long> readStreamBound(String ruleSet, StreamHead head) {
+        if (head.state() != StreamState.RETIRED) {
+            return CompletableFuture.completedFuture(head.checkpointId());
+        }
+        return environment
+                .metadataReader()
+                .get()
+                .thenApply(snapshot -> Math.max(
+                        head.checkpointId(),
+                        snapshot.get(RuleSetRecord.TABLE.getKey(ruleSet))
+                                .map(RuleSetRecord::floorCheckpointId)
+                                .orElse(0L)));
+    }
+
+    /** Completes with {@code read} or with the answer to a checkpoint request, and fails like {@code read} if both fail. */
+    private CompletableFuture<Long> addFallback(long userKey, StreamId streamId, CompletableFuture<Long> read) {
+        var answer = new CompletableFuture<Long>();
+        CompletableFuture<Long> result =
+                read.exceptionallyCompose(failure -> answer.exceptionallyCompose(ignored -> read));
+        answer.thenAccept(result::complete);
+        read.thenAccept(answer::complete);
+        hubExecutor.execute(() -> unroutedReads.add(new UnroutedRead(
+                userKey, streamId, read, answer, environment.nanoClock().getAsLong())));
+        return result;
+    }
+}

@@ -1,0 +1,248 @@
+package io.sentinelsync.gateway.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.gateway.protocol.DataLine;
+import io.sentinelsync.storage.BucketSummary;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.Operation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's in-memory state of one subscribed bucket: its summary, its most recent operations and,
+ * for a lookup bucket, its rows. A {@code find} method returns null if the answer needs an evicted operation.
+ *
+ * <p>The feed supplies the operations after the subscription's position, and one storage read at exactly that position
+ * supplies the rest. Operations that arrive before the read returns are therefore neither lost nor counted twice.
+ */
+final class BucketState {
+    /** A line ends with the operation that takes it to this size. */
+    private static final int MAX_LINE_BYTES = 128 << 10;
+
+    private static final int MIN_WIDELY_SHARED_SUBSCRIBERS = 32;
+
+    private static final Pattern CLIENT_NAME_PREFIX = Pattern.compile("[0-9a-f]{12}#");
+
+    private final StreamView view;
+    private final String name;
+    private final String clientName;
+    private final Set<Session> subscribers = new LinkedHashSet<>(2);
+    private @Nullable ReadPoint subscriptionPoint;
+    private boolean isLoaded;
+    private int checksum;
+    private long count;
+    /** The ID of the last operation that precedes {@code recentOperations}. */
+    private long baseOpId;
+    /** A lookup bucket's rows through {@code baseOpId}. */
+    private @Nullable LookupRows baseRows;
+
+    private @Nullable ArrayDeque<Operation> recentOperations;
+    /**
+     * Lines of {@code recentOperations} that do not overlap, by the ID of their last operation. Subscribers at different
+     * checkpoints send the same lines, so that each operation is encoded and compressed once.
+     */
+    private @Nullable NavigableMap<Long, DataLine> sharedLines;
+
+    BucketState(StreamView view, String name) {
+        this.view = view;
+        this.name = name;
+        this.clientName = Buckets.isLookup(name) ? name : view.getStreamId() + "#" + name;
+    }
+
+    /** Returns whether {@code clientName} starts with a generated stream ID, unlike another service's bucket names. */
+    static boolean hasStreamPrefix(String clientName) {
+        return CLIENT_NAME_PREFIX.matcher(clientName).lookingAt();
+    }
+
+    StreamView getView() {
+        return view;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    String getClientName() {
+        return clientName;
+    }
+
+    Set<Session> getSubscribers() {
+        return subscribers;
+    }
+
+    /** Returns whether a change of the bucket causes a large fan-out. */
+    boolean isWidelyShared() {
+        return subscribers.size() >= MIN_WIDELY_SHARED_SUBSCRIBERS;
+    }
+
+    boolean isLoaded() {
+        return isLoaded;
+    }
+
+    boolean isAcknowledged() {
+        return subscriptionPoint != null;
+    }
+
+    /** Returns whether the bucket still needs the storage read at {@code point}. */
+    boolean needsLoad(ReadPoint point) {
+        return !isLoaded && point.equals(subscriptionPoint);
+    }
+
+    /** Discards all content. The feed delivers every operation after {@code point}. */
+    void resetTo(ReadPoint point) {
+        subscriptionPoint = point;
+        isLoaded = false;
+        checksum = 0;
+        count = 0;
+        baseOpId = 0;
+        baseRows = Buckets.isLookup(name) ? new LookupRows(false) : null;
+        recentOperations = null;
+        sharedLines = null;
+    }
+
+    void cancelLoad() {
+        subscriptionPoint = null;
+    }
+
+    void completeLoad(BucketSummary summary, @Nullable LookupRows rows) {
+        checksum += summary.checksum();
+        count += summary.count();
+        baseOpId = Math.max(baseOpId, summary.lastOpId());
+        if (baseRows != null) {
+            baseRows.mergeOlder(requireNonNull(rows));
+        }
+        isLoaded = true;
+    }
+
+    void appendOperation(Operation operation) {
+        if (recentOperations == null) {
+            recentOperations = new ArrayDeque<>(2);
+        }
+        recentOperations.add(operation);
+        checksum += operation.checksum();
+        count++;
+    }
+
+    Operation getOldestOperation() {
+        return requireNonNull(recentOperations).element();
+    }
+
+    void evictOldestOperation() {
+        Operation operation = requireNonNull(recentOperations).remove();
+        baseOpId = operation.opId();
+        if (baseRows != null) {
+            baseRows.applyOperation(operation);
+        }
+        if (recentOperations.isEmpty()) {
+            recentOperations = null;
+            sharedLines = null;
+        } else if (sharedLines != null) {
+            sharedLines.remove(baseOpId);
+        }
+    }
+
+    @Nullable
+    BucketSummary findSummary(long checkpointId) {
+        if (!isLoaded || checkpointId < baseOpId) {
+            return null;
+        }
+        int publishedChecksum = checksum;
+        long publishedCount = count;
+        for (Iterator<Operation> iterator = iterateNewestFirst(); iterator.hasNext(); ) {
+            Operation operation = iterator.next();
+            if (operation.opId() <= checkpointId) {
+                return new BucketSummary(publishedChecksum, publishedCount, operation.opId());
+            }
+            publishedChecksum -= operation.checksum();
+            publishedCount--;
+        }
+        return new BucketSummary(publishedChecksum, publishedCount, baseOpId);
+    }
+
+    @Nullable
+    LookupRows findRows(long checkpointId) {
+        if (!isLoaded || checkpointId < baseOpId) {
+            return null;
+        }
+
+        var rows = new LookupRows(false);
+        rows.mergeOlder(requireNonNull(baseRows));
+        if (recentOperations != null) {
+            recentOperations.stream()
+                    .takeWhile(operation -> operation.opId() <= checkpointId)
+                    .forEach(rows::applyOperation);
+        }
+        return rows;
+    }
+
+    /**
+     * Returns a prefix of the operations above {@code afterOpId} through {@code lastOpId}, which is the ID of one of them.
+     */
+    @Nullable
+    DataLine findLine(long afterOpId, long lastOpId) {
+        if (!isLoaded || afterOpId < baseOpId) {
+            return null;
+        }
+        Map.Entry<Long, DataLine> next = sharedLines == null ? null : sharedLines.higherEntry(afterOpId);
+        long throughOpId = lastOpId;
+        if (next != null) {
+            DataLine shared = next.getValue();
+            if (shared.startsAfter(afterOpId) && shared.getLastOpId() <= lastOpId) {
+                return shared;
+            }
+            if (shared.getAfterOpId() <= afterOpId) {
+                return createLine(afterOpId, Math.min(lastOpId, shared.getLastOpId()));
+            }
+            throughOpId = Math.min(lastOpId, shared.getAfterOpId());
+        }
+        DataLine line = createLine(afterOpId, throughOpId);
+        if (subscribers.size() > 1) {
+            if (sharedLines == null) {
+                sharedLines = new TreeMap<>();
+            }
+            sharedLines.put(line.getLastOpId(), line);
+        }
+        return line;
+    }
+
+    private DataLine createLine(long afterOpId, long throughOpId) {
+        List<Operation> operations = new ArrayList<>(2);
+        long previousOpId = baseOpId;
+        for (Iterator<Operation> iterator = iterateNewestFirst(); iterator.hasNext(); ) {
+            Operation operation = iterator.next();
+            if (operation.opId() <= afterOpId) {
+                previousOpId = operation.opId();
+                break;
+            }
+            if (operation.opId() <= throughOpId) {
+                operations.add(operation);
+            }
+        }
+        Collections.reverse(operations);
+        int count = 0;
+        for (long size = 0; count < operations.size() && size < MAX_LINE_BYTES; count++) {
+            size += operations.get(count).estimateSize();
+        }
+        return new DataLine(
+                clientName,
+                previousOpId,
+                false,
+                count == operations.size() ? operations : List.copyOf(operations.subList(0, count)));
+    }
+
+    private Iterator<Operation> iterateNewestFirst() {
+        return recentOperations == null ? Collections.emptyIterator() : recentOperations.descendingIterator();
+    }
+}

@@ -1,0 +1,115 @@
+package io.sentinelsync.gateway.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.storage.BucketPage;
+import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.Operation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a lookup bucket, or changes to them: a removed row stays as a tombstone until {@link #mergeOlder}. */
+public final class LookupRows {
+    static final int MAX_ROW_COUNT = 100_000;
+    private static final int PAGE_BYTES = 1 << 20;
+
+    private final Map<Bytes, @Nullable Bytes> rows = new LinkedHashMap<>(2);
+    private boolean isComplete;
+
+    LookupRows(boolean isComplete) {
+        this.isComplete = isComplete;
+    }
+
+    /** Reads each of {@code buckets} at {@code point}. The read of a bucket stops once it exceeds MAX_ROW_COUNT. */
+    public static CompletableFuture<Map<String, LookupRows>> readBuckets(
+            BucketReader storage, ReadPoint point, List<String> buckets) {
+        Map<String, LookupRows> result = Maps.toMap(buckets, bucket -> new LookupRows(true));
+        return readRanges(
+                storage,
+                point,
+                buckets.stream().map(bucket -> new BucketRange(bucket, 0)).toList(),
+                result);
+    }
+
+    private static CompletableFuture<Map<String, LookupRows>> readRanges(
+            BucketReader storage, ReadPoint point, List<BucketRange> ranges, Map<String, LookupRows> result) {
+        if (ranges.isEmpty()) {
+            return CompletableFuture.completedFuture(result);
+        }
+        return storage.readPages(point, ranges, PAGE_BYTES).thenCompose(pages -> {
+            List<BucketRange> nextRanges = new ArrayList<>();
+            for (BucketPage page : pages) {
+                LookupRows bucketRows = requireNonNull(result.get(page.bucket()));
+                page.operations().forEach(bucketRows::applyOperation);
+                if (page.hasMore() && !bucketRows.exceedsLimit()) {
+                    nextRanges.add(page.getNextRange());
+                }
+            }
+            return readRanges(storage, point, nextRanges, result);
+        });
+    }
+
+    int getRowCount() {
+        return rows.size();
+    }
+
+    boolean exceedsLimit() {
+        return rows.size() > MAX_ROW_COUNT;
+    }
+
+    /** Does nothing once the limit is exceeded, so that rows which were truncated are never used. */
+    void applyOperation(Operation operation) {
+        if (exceedsLimit()) {
+            return;
+        }
+        // Copies, because a view would keep a whole feed message or page reachable.
+        Bytes key = Bytes.wrap(operation.rowKey().toArray());
+        switch (operation.kind()) {
+            case PUT -> rows.put(key, Bytes.wrap(operation.data().toArray()));
+            case REMOVE -> {
+                if (isComplete) {
+                    rows.remove(key);
+                } else {
+                    rows.put(key, null);
+                }
+            }
+            case CLEAR -> rows.clear();
+            case MOVE -> {}
+        }
+    }
+
+    /** Completes these changes with the rows that preceded them. */
+    void mergeOlder(LookupRows older) {
+        boolean isTruncated = exceedsLimit() || older.exceedsLimit();
+        older.rows.forEach((key, data) -> {
+            if (!rows.containsKey(key)) {
+                rows.put(key, data);
+            }
+        });
+        if (!isTruncated) {
+            rows.values().removeIf(Objects::isNull);
+        }
+        isComplete = true;
+    }
+
+    public List<Bytes> getData(String bucket) {
+        if (exceedsLimit()) {
+            throw GatewayError.BUCKET_RESOLUTION_FAILED.createException(
+                    "The lookup %s has more than %d rows. Remedy: narrow its subquery."
+                            .formatted(bucket, MAX_ROW_COUNT));
+        }
+        List<Bytes> data = new ArrayList<>(rows.size());
+        rows.values().forEach(value -> data.add(requireNonNull(value)));
+        return data;
+    }
+}

@@ -1,0 +1,96 @@
+package io.sentinelsync.gateway.sync;
+
+import io.sentinelsync.stream.Operation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Decides how long one stream's operations stay in memory. A session that needs an evicted operation reads storage, which
+ * costs far more and waits for storage to apply it. Each collection pause, however, copies the operations that are kept.
+ */
+final class OperationRetention {
+    /** Lets a session that ends a download continue from memory. */
+    private static final int SHORT_RETENTION_TICKS = 3;
+    /** Applies while the gateway is behind, and to widely shared buckets, whose fan-out can take seconds. */
+    private static final int LONG_RETENTION_TICKS = 100;
+
+    private static final int MAX_RETAINED_BYTES = 16 << 20;
+
+    // Each has the bucket of an operation in log order. Whichever queue an element is in, it evicts its bucket's
+    // oldest.
+    private final Queue<BucketState> ordinaryQueue = new ArrayDeque<>();
+    private final Queue<BucketState> widelySharedQueue = new ArrayDeque<>();
+    /** The stream's checkpoint at each recent tick, oldest first. */
+    private final List<Long> checkpointIdsByTick = new ArrayList<>();
+
+    private long retainedBytes;
+
+    void addOperation(BucketState bucket, Operation operation) {
+        bucket.appendOperation(operation);
+        (bucket.isWidelyShared() ? widelySharedQueue : ordinaryQueue).add(bucket);
+        retainedBytes += operation.estimateSize();
+    }
+
+    boolean exceedsLimit() {
+        return retainedBytes > MAX_RETAINED_BYTES;
+    }
+
+    /** Evicts the oldest operations until the rest are within the limit. */
+    void evictExcess() {
+        while (exceedsLimit()) {
+            evictOldestOperation((getOldestOpId(ordinaryQueue) < getOldestOpId(widelySharedQueue)
+                            ? ordinaryQueue
+                            : widelySharedQueue)
+                    .remove());
+        }
+    }
+
+    void evictBuckets(Set<BucketState> buckets) {
+        if (!buckets.isEmpty()) {
+            for (Queue<BucketState> queue : List.of(ordinaryQueue, widelySharedQueue)) {
+                queue.stream().filter(buckets::contains).forEach(this::evictOldestOperation);
+                queue.removeIf(buckets::contains);
+            }
+        }
+    }
+
+    /** Forgets all operations. The caller resets their buckets. */
+    void clear() {
+        ordinaryQueue.clear();
+        widelySharedQueue.clear();
+        retainedBytes = 0;
+    }
+
+    /** {@code isBehind} tells whether sessions are waiting for the hub or for memory. */
+    void onTick(long checkpointId, boolean isBehind) {
+        checkpointIdsByTick.add(checkpointId);
+        evictPublished(ordinaryQueue, isBehind ? LONG_RETENTION_TICKS : SHORT_RETENTION_TICKS);
+        evictPublished(widelySharedQueue, LONG_RETENTION_TICKS);
+        if (checkpointIdsByTick.size() > LONG_RETENTION_TICKS) {
+            checkpointIdsByTick.remove(0);
+        }
+    }
+
+    private static long getOldestOpId(Queue<BucketState> queue) {
+        return queue.isEmpty()
+                ? Long.MAX_VALUE
+                : queue.element().getOldestOperation().opId();
+    }
+
+    private void evictPublished(Queue<BucketState> queue, int ageTicks) {
+        if (checkpointIdsByTick.size() > ageTicks) {
+            long throughOpId = checkpointIdsByTick.get(checkpointIdsByTick.size() - 1 - ageTicks);
+            while (getOldestOpId(queue) <= throughOpId) {
+                evictOldestOperation(queue.remove());
+            }
+        }
+    }
+
+    private void evictOldestOperation(BucketState bucket) {
+        retainedBytes -= bucket.getOldestOperation().estimateSize();
+        bucket.evictOldestOperation();
+    }
+}

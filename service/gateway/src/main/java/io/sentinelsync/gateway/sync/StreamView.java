@@ -1,0 +1,317 @@
+package io.sentinelsync.gateway.sync;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.OperationLists;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.feed.BucketFeed;
+import io.sentinelsync.stream.feed.BucketListener;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one stream's feed for the buckets of this gateway's tablets, and schedules the sessions that a checkpoint affects. */
+final class StreamView implements BucketListener {
+    /** Receives the stream's events after the view has applied them. */
+    interface Listener {
+        void onRequests(StreamView view, List<ObservedRequest> requests);
+
+        /** Reports that requests up to the view's head may have been skipped. */
+        void onGap(StreamView view);
+
+        void onStateChange();
+    }
+
+    private final StreamId streamId;
+    private final SessionScheduler scheduler;
+    private final Listener listener;
+    private final BucketLoader loader;
+    private final Map<String, BucketState> buckets = new HashMap<>();
+    private final List<String> unsentSubscriptions = new ArrayList<>();
+    private final Set<BucketState> unusedBuckets = new LinkedHashSet<>();
+    private final Set<Session> sessions = new LinkedHashSet<>();
+    private final Set<Session> checkpointWaiters = new LinkedHashSet<>();
+    /** The widely shared buckets whose subscribers were scheduled since the last tick. */
+    private final Set<BucketState> fannedOutBuckets = new HashSet<>();
+    /** Those of them that have changed again. They wait for the next tick, so that a burst needs few socket writes. */
+    private final Set<BucketState> deferredBuckets = new LinkedHashSet<>();
+
+    private final OperationRetention retention = new OperationRetention();
+    private final SendBudget sendBudget;
+    /** The ID of the last operation of each bucket that has unpublished ones. */
+    private Map<BucketState, Long> unpublishedBuckets = new LinkedHashMap<>();
+
+    private final BucketFeed feed;
+    private StreamHead head = StreamHead.INITIAL;
+    private @Nullable BucketResolver resolver;
+    private boolean hasHead;
+    private boolean isClosed;
+
+    StreamView(StreamId streamId, SyncEnvironment environment, SessionScheduler scheduler, Listener listener) {
+        this.streamId = streamId;
+        this.scheduler = scheduler;
+        this.listener = listener;
+        this.sendBudget = environment.sendBudget();
+        this.loader = new BucketLoader(environment.storage(), scheduler, environment.readFailureListener());
+        this.feed = environment.feeds().subscribeBuckets(streamId, scheduler, this);
+    }
+
+    StreamId getStreamId() {
+        return streamId;
+    }
+
+    /** Returns false until the feed has delivered its first head. */
+    boolean hasHead() {
+        return hasHead;
+    }
+
+    StreamHead getHead() {
+        return head;
+    }
+
+    int getBucketCount() {
+        return buckets.size();
+    }
+
+    boolean isLive() {
+        return feed.isLive();
+    }
+
+    boolean isServable() {
+        return !isClosed && resolver != null && head.checkpointId() > 0;
+    }
+
+    BucketResolver getResolver() {
+        return requireNonNull(resolver);
+    }
+
+    void setResolver(BucketResolver compiledRules) {
+        resolver = compiledRules;
+        scheduleCheckpointWaiters();
+    }
+
+    /** Schedules {@code session} at the next checkpoint, whether or not that affects it. */
+    void awaitCheckpoint(Session session) {
+        checkpointWaiters.add(session);
+    }
+
+    Set<Session> getSessions() {
+        return sessions;
+    }
+
+    void addSession(Session session) {
+        sessions.add(session);
+        feed.prioritizeUser(session.getUserKey());
+    }
+
+    void removeSession(Session session) {
+        sessions.remove(session);
+        checkpointWaiters.remove(session);
+        feed.releaseUser(session.getUserKey());
+    }
+
+    /** Receives the requests of {@code userKey} without pacing until {@code answer} completes. */
+    void prioritizeUser(long userKey, CompletableFuture<?> answer) {
+        feed.prioritizeUser(userKey);
+        answer.whenCompleteAsync((ignored, failure) -> feed.releaseUser(userKey), scheduler);
+    }
+
+    @Nullable
+    BucketState findBucket(String name) {
+        return buckets.get(name);
+    }
+
+    /** Subscribes {@code session}, which is then scheduled when the bucket is loaded and when a checkpoint changes it. */
+    BucketState acquireBucket(String name, Session session) {
+        BucketState bucket = buckets.get(name);
+        if (bucket == null) {
+            bucket = new BucketState(this, name);
+            buckets.put(name, bucket);
+            if (unsentSubscriptions.isEmpty()) {
+                scheduler.execute(this::sendSubscriptions);
+            }
+            unsentSubscriptions.add(name);
+        }
+        bucket.getSubscribers().add(session);
+        return bucket;
+    }
+
+    void releaseBucket(BucketState bucket, Session session) {
+        if (bucket.getSubscribers().remove(session) && bucket.getSubscribers().isEmpty()) {
+            unusedBuckets.add(bucket);
+        }
+    }
+
+    @Override
+    public void onGap(StreamHead newHead) {
+        if (isClosed) {
+            return;
+        }
+        head = newHead;
+        hasHead = true;
+        retention.clear();
+        unpublishedBuckets = new LinkedHashMap<>();
+        loadBuckets(
+                buckets.values().stream().filter(BucketState::isAcknowledged).toList());
+        scheduleCheckpointWaiters();
+        listener.onGap(this);
+    }
+
+    @Override
+    public void onSubscribed(List<String> names, StreamHead subscriptionHead) {
+        checkState(
+                isClosed || subscriptionHead.position().equals(head.position()),
+                "The subscription's head=%s differs from the last delivered head=%s",
+                subscriptionHead,
+                head);
+        loadBuckets(names.stream()
+                .map(buckets::get)
+                .filter(bucket -> bucket != null && !bucket.isAcknowledged())
+                .toList());
+    }
+
+    @Override
+    public void onEntry(FeedEntry entry) {
+        if (isClosed) {
+            return;
+        }
+        if (head.hasIncompleteSnapshot() && entry.head().checkpointId() > head.checkpointId()) {
+            // One entry can end a snapshot and start another. Its checkpoint covers operations that the feed withheld.
+            onGap(entry.head());
+            return;
+        }
+        StreamHead previousHead = head;
+        head = entry.head();
+        for (Operation operation : entry.operations()) {
+            BucketState bucket = buckets.get(operation.bucket());
+            if (bucket != null && bucket.isAcknowledged()) {
+                retention.addOperation(bucket, operation);
+                unpublishedBuckets.put(bucket, operation.opId());
+            }
+        }
+        if (retention.exceedsLimit()) {
+            retention.evictBuckets(findBucketsOfRepeatedRows(entry.operations()));
+            retention.evictExcess();
+        }
+        if (head.checkpointId() > previousHead.checkpointId()) {
+            publishCheckpoint();
+        }
+        listener.onRequests(this, entry.requests());
+        if (head.state() != previousHead.state()) {
+            listener.onStateChange();
+        }
+    }
+
+    void onTick() {
+        retention.onTick(head.checkpointId(), scheduler.hasBacklog() || sendBudget.isExhausted());
+        deferredBuckets.forEach(bucket -> scheduler.scheduleSessions(bucket.getSubscribers()));
+        deferredBuckets.clear();
+        fannedOutBuckets.clear();
+        retryFailedLoads();
+        unsubscribeUnusedBuckets();
+    }
+
+    void close() {
+        isClosed = true;
+        feed.close();
+        buckets.values().forEach(BucketState::cancelLoad);
+        buckets.clear();
+    }
+
+    private void publishCheckpoint() {
+        Map<BucketState, Long> changedBuckets = unpublishedBuckets;
+        unpublishedBuckets = new LinkedHashMap<>();
+        changedBuckets.forEach((bucket, lastOpId) -> {
+            if (!bucket.isWidelyShared() || fannedOutBuckets.add(bucket)) {
+                scheduler.scheduleSessions(bucket.getSubscribers());
+            } else {
+                deferredBuckets.add(bucket);
+            }
+            if (lastOpId > head.checkpointId()) {
+                unpublishedBuckets.put(bucket, lastOpId);
+            }
+        });
+        scheduleCheckpointWaiters();
+    }
+
+    private void scheduleCheckpointWaiters() {
+        scheduler.scheduleSessions(checkpointWaiters);
+        checkpointWaiters.clear();
+    }
+
+    /** Reads everything that the feed will not deliver, unpublished operations included. */
+    private void loadBuckets(List<BucketState> bucketsToLoad) {
+        if (head.hasIncompleteSnapshot() || head.lastOpId() <= head.checkpointId()) {
+            // A snapshot's operations are not needed, because it ends with a gap.
+            loader.loadBuckets(ReadPoint.atCheckpoint(streamId, head), bucketsToLoad);
+        } else {
+            bucketsToLoad.forEach(bucket -> unpublishedBuckets.put(bucket, head.lastOpId()));
+            loader.loadBuckets(new ReadPoint(streamId, head.position().index(), head.lastOpId()), bucketsToLoad);
+        }
+    }
+
+    /**
+     * Repeats failed reads at the current head, because compaction may have passed their own. Each retry has one
+     * partition, so that an unavailable partition does not block the buckets of others.
+     */
+    private void retryFailedLoads() {
+        Set<BucketState> failedBuckets = loader.takeFailedBuckets();
+        if (failedBuckets.isEmpty()) {
+            return;
+        }
+        retention.evictBuckets(failedBuckets);
+        failedBuckets.stream()
+                .collect(Collectors.groupingBy(bucket -> Buckets.getPartition(bucket.getName())))
+                .values()
+                .forEach(this::loadBuckets);
+    }
+
+    /** A row with many readers is evicted first. It would otherwise make every other client read its edit from storage. */
+    private Set<BucketState> findBucketsOfRepeatedRows(List<Operation> operations) {
+        return IntStream.range(0, operations.size())
+                .filter(index -> OperationLists.repeatsPreviousRow(operations, index))
+                .mapToObj(index -> buckets.get(operations.get(index).bucket()))
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+    }
+
+    private void sendSubscriptions() {
+        if (!isClosed && !unsentSubscriptions.isEmpty()) {
+            feed.addBuckets(List.copyOf(unsentSubscriptions));
+        }
+        unsentSubscriptions.clear();
+    }
+
+    private void unsubscribeUnusedBuckets() {
+        List<String> names = new ArrayList<>();
+        for (BucketState bucket : unusedBuckets) {
+            if (bucket.getSubscribers().isEmpty()) {
+                buckets.remove(bucket.getName());
+                bucket.cancelLoad();
+                names.add(bucket.getName());
+            }
+        }
+        unusedBuckets.clear();
+        if (!names.isEmpty()) {
+            sendSubscriptions();
+            feed.removeBuckets(names);
+        }
+    }
+}

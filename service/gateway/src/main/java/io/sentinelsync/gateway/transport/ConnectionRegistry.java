@@ -1,0 +1,216 @@
+package io.sentinelsync.gateway.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rpc.EvictableSockets;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a gateway's sockets and sync streams, decides whether it accepts more, and disconnects them in bulk. Thread-safe. */
+public final class ConnectionRegistry {
+    /** File descriptors that tablets cannot take from logs and from connections to nodes and the source. */
+    private static final long RESERVED_DESCRIPTORS = 1024;
+
+    private static final long MAX_STALL_NANOS = SECONDS.toNanos(2);
+
+    private final Set<StreamConnection> streams = ConcurrentHashMap.newKeySet();
+    private final Map<EventLoop, WriteScheduler> writeSchedulers = new ConcurrentHashMap<>();
+    private final EvictableSockets idleSockets = new EvictableSockets();
+    private final AtomicInteger socketCount = new AtomicInteger();
+    private final int maxConnections;
+    private final long descriptorLimit;
+    private volatile long maxSocketCount;
+    private volatile long maxStreamCount;
+    private volatile @Nullable Drain drain;
+    private volatile boolean isClusterReachable = true;
+    private volatile boolean isReady = true;
+
+    public ConnectionRegistry(int maxConnections) {
+        this(
+                maxConnections,
+                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                        ? unix.getMaxFileDescriptorCount()
+                        : Integer.MAX_VALUE);
+    }
+
+    ConnectionRegistry(int maxConnections, long descriptorLimit) {
+        this.maxConnections = maxConnections;
+        this.descriptorLimit = descriptorLimit;
+        reserveDescriptors(0);
+    }
+
+    /** Leaves file descriptors for {@code databaseCount} databases, because one that cannot open a file stops the node. */
+    public void reserveDescriptors(long databaseCount) {
+        long reservedCount = RESERVED_DESCRIPTORS + databaseCount * RocksResources.MAX_OPEN_FILES_PER_DATABASE;
+        long availableDescriptors = descriptorLimit - Math.min(reservedCount, descriptorLimit - descriptorLimit / 8);
+        // The difference between the two limits is for checkpoint requests and probes.
+        maxSocketCount = Math.min(availableDescriptors, 2L * maxConnections + RESERVED_DESCRIPTORS);
+        maxStreamCount = Math.min(maxConnections, maxSocketCount - maxSocketCount / 50);
+    }
+
+    public int getStreamCount() {
+        return streams.size();
+    }
+
+    public boolean isAvailable() {
+        return isReady && isClusterReachable && drain == null;
+    }
+
+    /** While {@code isReady} is false, the probes fail but the node keeps its streams and accepts new ones. */
+    public void setReady(boolean isReady) {
+        this.isReady = isReady;
+    }
+
+    /** On losing the cluster, sends every tablet to another node. */
+    public void setClusterReachable(boolean isReachable) {
+        isClusterReachable = isReachable;
+        if (!isReachable) {
+            streams.forEach(stream -> {
+                stream.requestReconnect("The node asked the client to reconnect, because it had lost its cluster.");
+                stream.scheduleClose();
+            });
+        }
+    }
+
+    /** Starts a {@link Drain} unless one has started, and returns its completion. */
+    public synchronized CompletableFuture<Void> drainStreams() {
+        Drain current = drain;
+        if (current == null) {
+            current = new Drain();
+            drain = current;
+            current.start(List.copyOf(streams), idleSockets, socketCount::get);
+        }
+        return current.getCompletion();
+    }
+
+    /** Accepts new streams again after {@link #drainStreams}. */
+    public synchronized void stopDraining() {
+        if (drain != null) {
+            drain.cancel();
+            drain = null;
+        }
+    }
+
+    /** Asks {@code count} clients to reconnect, evenly over {@code period}. One that ignores the notice keeps its stream. */
+    public void shedStreams(int count, Duration period) {
+        List<StreamConnection> selected = streams.stream()
+                .filter(stream -> !stream.isReconnectRequested())
+                .limit(count)
+                .toList();
+        for (int index = 0; index < selected.size(); index++) {
+            StreamConnection stream = selected.get(index);
+            stream.channel
+                    .eventLoop()
+                    .schedule(
+                            () -> stream.requestReconnect(
+                                    "The node asked the client to reconnect, because another node had fewer clients."),
+                            period.toMillis() * index / selected.size(),
+                            MILLISECONDS);
+        }
+    }
+
+    /** Disconnects tablets that have stopped reading, to free their buffers. They resume from their positions. */
+    public void closeStalledStreams() {
+        ServiceException failure = GatewayError.LIMIT_EXCEEDED.createException(
+                "The node has reached maxBufferedBytes and this client is not reading.");
+        streams.stream()
+                .filter(stream -> stream.getStalledNanos() > MAX_STALL_NANOS)
+                .forEach(stream -> stream.failResponse(failure));
+    }
+
+    void checkClusterReachable() {
+        if (!isClusterReachable) {
+            throw GatewayError.GATEWAY_UNAVAILABLE.createException(
+                    "This node cannot reach its cluster. Retry at another node.");
+        }
+    }
+
+    void checkAvailable() {
+        checkClusterReachable();
+        if (drain != null) {
+            throw createDrainingError();
+        }
+        if (!isReady) {
+            throw GatewayError.GATEWAY_UNAVAILABLE.createException(
+                    "This node cannot reach its cluster, or lacks the keys of a JWKS URL.");
+        }
+    }
+
+    private static ServiceException createDrainingError() {
+        return GatewayError.GATEWAY_UNAVAILABLE.createException("This node is draining. Retry at another node.");
+    }
+
+    /** Counts {@code channel} until it closes. Returns false if it is beyond the limit and no idle socket can be closed. */
+    boolean addSocket(Channel channel) {
+        channel.closeFuture().addListener(ignored -> {
+            socketCount.decrementAndGet();
+            idleSockets.removeSocket(channel);
+        });
+        return socketCount.incrementAndGet() <= maxSocketCount || idleSockets.closeOldest();
+    }
+
+    /**
+     * Waits for a complete request on {@code channel}, and closes it after {@code timeoutSeconds} or for a new socket.
+     * Must be called, and the result run, on the channel's event loop.
+     *
+     * @return ends the wait
+     */
+    Runnable awaitRequest(Channel channel, long timeoutSeconds) {
+        if (!channel.isOpen()) {
+            return () -> {};
+        }
+        idleSockets.putSocket(channel, 0);
+        Future<?> timer = channel.eventLoop().schedule(() -> channel.close(), timeoutSeconds, SECONDS);
+        return () -> {
+            timer.cancel(false);
+            idleSockets.removeSocket(channel);
+        };
+    }
+
+    boolean allowsIdleSockets() {
+        return isAvailable() && socketCount.get() < maxSocketCount - maxSocketCount / 20;
+    }
+
+    void addStream(StreamConnection stream) {
+        // Adding before checking means that a concurrent drain either sees the stream or is seen here.
+        streams.add(stream);
+        try {
+            checkClusterReachable();
+            Drain current = drain;
+            if (current != null && !current.admitStream(stream)) {
+                throw createDrainingError();
+            }
+            if (streams.size() > maxStreamCount) {
+                throw GatewayError.LIMIT_EXCEEDED.createException(
+                        "This node has its limit of %d sync streams, set by maxConnections or its file descriptors. Retry at another node."
+                                .formatted(maxStreamCount));
+            }
+        } catch (ServiceException e) {
+            streams.remove(stream);
+            throw e;
+        }
+    }
+
+    void removeStream(StreamConnection stream) {
+        streams.remove(stream);
+    }
+
+    WriteScheduler getWriteScheduler(EventLoop loop) {
+        return writeSchedulers.computeIfAbsent(loop, WriteScheduler::new);
+    }
+}

@@ -1,0 +1,74 @@
+package io.sentinelsync.gateway.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.ConfirmationStage;
+import io.sentinelsync.cluster.FailureCounter;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.core.trace.TracePoint;
+import io.sentinelsync.gateway.protocol.SyncLine;
+import io.sentinelsync.stream.ObservedRequest;
+import java.util.List;
+import java.util.Map;
+
+/** The gateway's counters and timers. */
+public final class TransportMetrics {
+    private final FailureCounter requestFailures;
+    private final Timer confirmationTimer;
+    private final Timer socketStageTimer;
+    private final TraceLog trace;
+    private final Counter sentBytes;
+    private final Counter checkpoints;
+
+    public TransportMetrics(MeterRegistry registry, TraceLog trace) {
+        this.trace = trace;
+        requestFailures = new FailureCounter(registry, "sentinelsync.gateway.errors", "A client's request failed");
+        confirmationTimer = registry.timer("sentinelsync.gateway.confirmation");
+        socketStageTimer = ConfirmationStage.SOCKET.registerTimer(registry);
+        sentBytes = registry.counter("sentinelsync.gateway.sent.bytes");
+        checkpoints = registry.counter("sentinelsync.gateway.checkpoints");
+    }
+
+    /** Returns a recent message of each code with which a request has failed. */
+    public Map<String, String> getFailureSamples() {
+        return requestFailures.getSampleMessages();
+    }
+
+    public long getConfirmationCount() {
+        return confirmationTimer.count();
+    }
+
+    public long getCheckpointCount() {
+        return (long) checkpoints.count();
+    }
+
+    public long getSentBytes() {
+        return (long) sentBytes.count();
+    }
+
+    void recordConfirmation(long arrivedAtNanos) {
+        confirmationTimer.record(System.nanoTime() - arrivedAtNanos, NANOSECONDS);
+    }
+
+    void recordSocketStage(String userId, long queuedAtNanos) {
+        trace.recordEvent(TracePoint.SENT, ObservedRequest.computeUserKey(userId), 0);
+        socketStageTimer.record(System.nanoTime() - queuedAtNanos, NANOSECONDS);
+    }
+
+    void recordWrite(List<SyncLine> lines, int byteCount) {
+        sentBytes.increment(byteCount);
+        for (SyncLine line : lines) {
+            if (line instanceof SyncLine.Complete) {
+                checkpoints.increment();
+            }
+        }
+    }
+
+    void recordFailure(ServiceException failure) {
+        requestFailures.recordFailure(failure);
+    }
+}

@@ -1,0 +1,331 @@
+package io.sentinelsync.gateway.model;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.RpcError;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.storage.BucketPage;
+import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.storage.BucketSummary;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.feed.BucketFeed;
+import io.sentinelsync.stream.feed.BucketListener;
+import io.sentinelsync.stream.feed.Feeds;
+import io.sentinelsync.stream.feed.PartitionFeed;
+import io.sentinelsync.stream.feed.PartitionListener;
+import io.sentinelsync.stream.feed.StorageProgress;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Everything behind a gateway, for the rule set {@code default}: metadata, sentinel writer, streams and storage. Thread-safe. */
+public final class ModelCluster implements Feeds, BucketReader, SentinelClient, Metadata {
+    public static final String AUDIENCE = "field-ops";
+
+    /** How far the epoch's ceiling is ahead of the counter. */
+    private static final int RESERVED_COUNTERS = 1000;
+
+    private final ModelSource source = new ModelSource();
+    private final Executor network;
+    private final Random random;
+    private final Map<StreamId, ModelStream> streams = new LinkedHashMap<>();
+    private final Set<StreamId> streamsWithoutQuorum = new HashSet<>();
+    private final List<ModelFeed> feeds = new ArrayList<>();
+    private final List<Consumer<MetadataSnapshot>> listeners = new CopyOnWriteArrayList<>();
+    private final Map<Long, Long> requestedUserKeysByNonce = new LinkedHashMap<>();
+    private final Multiset<String> pageReadsByBucket = HashMultiset.create();
+    private final List<Runnable> headReadActions = new ArrayList<>();
+    private volatile MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
+    private volatile boolean isReachable = true;
+    private CompletableFuture<Void> storageGate = CompletableFuture.completedFuture(null);
+    private double faultProbability;
+    private int maxPageOperations = 3;
+    private int storageReadCount;
+
+    /** {@code network} delivers each message, possibly late and out of order. */
+    private int stampCount;
+
+    public ModelCluster(Executor network, Random random) {
+        this.network = network;
+        this.random = random;
+    }
+
+    public ModelSource getSource() {
+        return source;
+    }
+
+    public synchronized ModelStream createStream() {
+        var stream = new ModelStream(new StreamId((1L << 44) + streams.size()), source, this);
+        streams.put(stream.getId(), stream);
+        return stream;
+    }
+
+    public RuleSetRecord getRouting() {
+        return snapshot.get(RuleSetRecord.TABLE.getKey("default")).orElseThrow();
+    }
+
+    public void routeToStream(ModelStream active, long floorCheckpointId) {
+        putRuleSet(new RuleSetRecord(
+                "default", TokenPolicy.ofAudience(AUDIENCE), active.getId(), null, 0, 0, floorCheckpointId));
+    }
+
+    public void routeToCandidate(ModelStream candidate, int permille) {
+        RuleSetRecord routing = getRouting();
+        putRuleSet(new RuleSetRecord(
+                "default",
+                TokenPolicy.ofAudience(AUDIENCE),
+                routing.activeStream(),
+                candidate.getId(),
+                permille,
+                Math.max(permille, routing.highestPermille()),
+                routing.floorCheckpointId()));
+    }
+
+    public void putRuleSet(RuleSetRecord ruleSet) {
+        update((current, changes) -> {
+            changes.put(RuleSetRecord.TABLE.getKey(ruleSet.name()), ruleSet);
+            for (StreamId id : ruleSet.getPossibleStreams(0)) {
+                changes.put(
+                        StreamRecord.TABLE.getKey(id),
+                        new StreamRecord(id, ruleSet.name(), 1, ModelSource.RULES, false));
+            }
+        });
+    }
+
+    /** Writes a bump with the requests received since the last one, and returns its checkpoint ID. */
+    public synchronized long bumpSentinel() {
+        source.skipCounters(SentinelEpoch.readFrom(snapshot).computeCounterAboveFences());
+        long checkpointId = source.bumpSentinel(requestedUserKeysByNonce);
+        requestedUserKeysByNonce.clear();
+        return checkpointId;
+    }
+
+    /** Bumps, lets every stream with a quorum commit all events, and returns the checkpoint ID. */
+    public synchronized long publishCheckpoint() {
+        long checkpointId = bumpSentinel();
+        streams.values().stream()
+                .filter(stream -> !streamsWithoutQuorum.contains(stream.getId()))
+                .forEach(stream -> stream.consumeEvents(Integer.MAX_VALUE));
+        notifyFeeds();
+        return checkpointId;
+    }
+
+    public synchronized void notifyFeeds() {
+        feeds.forEach(ModelFeed::scheduleStep);
+    }
+
+    public synchronized void removeQuorum(ModelStream stream) {
+        streamsWithoutQuorum.add(stream.getId());
+    }
+
+    public synchronized void runBeforeNextHeadRead(Runnable action) {
+        headReadActions.add(action);
+    }
+
+    public synchronized void restoreQuorum(ModelStream stream) {
+        streamsWithoutQuorum.remove(stream.getId());
+    }
+
+    /** Sets the probability of a feed gap, failed read, lost request or forced CLEAR at each opportunity. */
+    public synchronized void setFaultProbability(double probability) {
+        faultProbability = probability;
+    }
+
+    public synchronized void setMaxPageOperations(int count) {
+        maxPageOperations = count;
+    }
+
+    public void setReachable(boolean reachable) {
+        isReachable = reachable;
+    }
+
+    /** Stops notifying the current subscribers of the metadata, as when their copies lag. */
+    public void dropMetadataListeners() {
+        listeners.clear();
+    }
+
+    /** Delays the replies of later storage reads until the caller completes the result. */
+    public synchronized CompletableFuture<Void> holdStorageReplies() {
+        storageGate = new CompletableFuture<>();
+        return storageGate;
+    }
+
+    public synchronized int getStampCount() {
+        return stampCount;
+    }
+
+    public synchronized int getStorageReadCount() {
+        return storageReadCount;
+    }
+
+    public synchronized int countPageReads(String bucketSubstring) {
+        return Multisets.filter(pageReadsByBucket, bucket -> bucket.contains(bucketSubstring))
+                .size();
+    }
+
+    @Override
+    public CompletableFuture<StreamHead> readLatestHead(StreamId streamId) {
+        return callRemotely(() -> {
+            headReadActions.forEach(Runnable::run);
+            headReadActions.clear();
+            checkAvailable(!streamsWithoutQuorum.contains(streamId));
+            return streams.get(streamId).getHead();
+        });
+    }
+
+    @Override
+    public synchronized BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
+        var feed = new ModelFeed(this, streams.get(streamId), executor, listener);
+        feeds.add(feed);
+        feed.scheduleStep();
+        return feed;
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
+        return readStorage(() -> buckets.stream()
+                .map(bucket -> streams.get(point.streamId()).readSummary(point, bucket))
+                .toList());
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<BucketPage>> readPages(
+            ReadPoint point, List<BucketRange> ranges, int maxBytes) {
+        ranges.forEach(range -> pageReadsByBucket.add(range.bucket()));
+        return readStorage(() -> ranges.stream()
+                .map(range -> streams.get(point.streamId()).readPage(point, range, maxPageOperations, drawFault()))
+                .toList());
+    }
+
+    @Override
+    public synchronized void requestCheckpoint(String ruleSet, long userKey, long nonce) {
+        stampCount++;
+        if (!drawFault()) {
+            requestedUserKeysByNonce.put(nonce, userKey);
+        }
+    }
+
+    @Override
+    public CompletableFuture<?> fenceStream(StreamId streamId) {
+        return callRemotely(() -> update((current, changes) -> {
+            long ceiling = CheckpointIds.toCounter(source.getLastCheckpointId()) + RESERVED_COUNTERS;
+            var epoch = new SentinelEpoch(
+                    1, 1, ceiling, true, SentinelEpoch.readFrom(current).fences());
+            if (epoch.findMaxCheckpointId(streamId).isEmpty()) {
+                changes.put(SentinelEpoch.KEY, epoch.addFence(streamId));
+            }
+        }));
+    }
+
+    @Override
+    public MetadataSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    @Override
+    public CompletableFuture<MetadataSnapshot> readLatest() {
+        return callRemotely(this::getSnapshot);
+    }
+
+    @Override
+    public CompletableFuture<MetadataSnapshot> update(BiConsumer<MetadataSnapshot, MetadataChanges> updater) {
+        var changes = new MetadataChanges();
+        updater.accept(snapshot, changes);
+        MetadataSnapshot updated = snapshot.applyChanges(snapshot.getVersion() + 1, changes);
+        snapshot = updated;
+        listeners.forEach(listener -> network.execute(() -> listener.accept(updated)));
+        return CompletableFuture.completedFuture(updated);
+    }
+
+    @Override
+    public Metadata.Subscription subscribe(Consumer<MetadataSnapshot> listener) {
+        listeners.add(listener);
+        return () -> listeners.remove(listener);
+    }
+
+    @Override
+    public PartitionFeed subscribePartitions(
+            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void reportProgress(StreamId streamId, StorageProgress progress) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void requestBarrier(StreamId streamId, long nonce) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void reportDamage(long epoch, String reason) {
+        throw new UnsupportedOperationException();
+    }
+
+    boolean isReachable() {
+        return isReachable;
+    }
+
+    Executor getNetwork() {
+        return network;
+    }
+
+    Random getRandom() {
+        return random;
+    }
+
+    synchronized boolean drawFault() {
+        return random.nextDouble() < faultProbability;
+    }
+
+    private <T> CompletableFuture<T> readStorage(Supplier<T> read) {
+        storageReadCount++;
+        return callRemotely(read).thenCombine(storageGate, (result, ignored) -> result);
+    }
+
+    private <T> CompletableFuture<T> callRemotely(Supplier<T> handler) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            synchronized (this) {
+                                checkAvailable(isReachable && !drawFault());
+                                return handler.get();
+                            }
+                        },
+                        network)
+                .thenApplyAsync(Function.identity(), network);
+    }
+
+    private static void checkAvailable(boolean isAvailable) {
+        if (!isAvailable) {
+            throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The model failed the call.");
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package io.sentinelsync.gateway.model;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rules.BucketRow;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.storage.BucketPage;
+import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.BucketSummary;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.StorageError;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.bson.RawBsonDocument;
+
+/** A replicator with its log and its storage. Callers hold the lock of the {@link ModelCluster}, or use one thread. */
+public final class ModelStream {
+    public static final SyncRules RULES = RulesCompiler.compileRules(ModelSource.RULES, "rules.yaml", "app");
+    private static final Bytes CONTINUATION = Bytes.fromUtf8("continuation");
+
+    final List<FeedEntry> log = new ArrayList<>(List.of(new FeedEntry(StreamHead.INITIAL, List.of(), List.of())));
+    private final StreamId id;
+    private final ModelSource source;
+    private final Metadata metadata;
+    private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
+    private final Map<String, List<BucketRow>> rowsByDocument = new HashMap<>();
+    private final ListMultimap<String, Operation> operationsByBucket = ArrayListMultimap.create();
+    private int consumedEventCount;
+    private long lastOpId;
+    private long lastBumpId;
+    private long compactionHorizon;
+    private long lastBumpIdBeforeLift;
+    private boolean isSnapshotHeld;
+
+    ModelStream(StreamId id, ModelSource source, Metadata metadata) {
+        this.metadata = metadata;
+        this.id = id;
+        this.source = source;
+    }
+
+    public StreamId getId() {
+        return id;
+    }
+
+    public StreamHead getHead() {
+        return log.get(log.size() - 1).head();
+    }
+
+    /** Commits the next source events as one entry. */
+    public void consumeEvents(int maxCount) {
+        List<ModelSource.Event> events = source.readEvents(consumedEventCount, maxCount);
+        if (events.isEmpty() || getHead().state() == StreamState.RETIRED) {
+            return;
+        }
+        consumedEventCount += events.size();
+        List<Operation> operations = new ArrayList<>();
+        List<ObservedRequest> requests = new ArrayList<>();
+        long checkpointId = getHead().checkpointId();
+        for (ModelSource.Event event : events) {
+            if (event instanceof ModelSource.Write write) {
+                evaluateWrite(write, operations);
+            } else if (event instanceof ModelSource.Bump bump) {
+                lastBumpId = bump.checkpointId();
+                if (!isSnapshotHeld) {
+                    unansweredRequests.addAll(bump.requests());
+                    if (passFence(bump.checkpointId())) {
+                        checkpointId = bump.checkpointId();
+                        requests.addAll(unansweredRequests);
+                        unansweredRequests.clear();
+                    }
+                }
+            }
+        }
+        operations.forEach(operation -> operationsByBucket.put(operation.bucket(), operation));
+        appendEntry(
+                checkpointId,
+                checkpointId > getHead().checkpointId()
+                        ? StreamState.STREAMING
+                        : getHead().state(),
+                operations,
+                requests);
+    }
+
+    public void startResnapshot() {
+        if (getHead().state() == StreamState.STREAMING) {
+            isSnapshotHeld = true;
+            appendEntry(getHead().checkpointId(), StreamState.RESNAPSHOTTING, List.of(), List.of());
+        }
+    }
+
+    /** Lets the next bump end the snapshot. */
+    public void finishResnapshot() {
+        isSnapshotHeld = false;
+    }
+
+    /** Publishes a checkpoint of a history that a restore of the source has discarded. */
+    public void publishDiscardedCheckpoint(long checkpointId) {
+        appendEntry(checkpointId, StreamState.STREAMING, List.of(), List.of());
+    }
+
+    public void sealLog() {
+        appendEntry(getHead().checkpointId(), StreamState.RETIRED, List.of(), List.of());
+    }
+
+    /** Compacts through the last checkpoint, which is far more aggressive than real storage. */
+    public void compactStorage() {
+        compactionHorizon = getHead().checkpointId();
+    }
+
+    BucketSummary readSummary(ReadPoint point, String bucket) {
+        List<Operation> operations = readOperations(point, bucket);
+        return new BucketSummary(
+                operations.stream().mapToInt(Operation::checksum).sum(),
+                operations.size(),
+                operations.stream().mapToLong(Operation::opId).max().orElse(0));
+    }
+
+    BucketPage readPage(ReadPoint point, BucketRange range, int maxCount, boolean isBelowResumeFloor) {
+        List<Operation> history = readOperations(point, range.bucket());
+        boolean restarts = isBelowResumeFloor
+                && range.afterOpId() > 0
+                && range.continuation().length() == 0;
+        long afterOpId = restarts ? 0 : range.afterOpId();
+        List<Operation> remaining = history.stream()
+                .filter(operation -> operation.opId() > afterOpId)
+                .toList();
+        List<Operation> page = new ArrayList<>();
+        if (restarts) {
+            page.add(new Operation(range.bucket(), 1, Operation.Kind.CLEAR, 0, Bytes.EMPTY, Bytes.EMPTY));
+        }
+        for (Operation operation : Iterables.limit(remaining, maxCount)) {
+            boolean isCompacted = operation.opId() < compactionHorizon
+                    && history.stream()
+                            .anyMatch(later -> later.opId() > operation.opId()
+                                    && later.opId() <= compactionHorizon
+                                    && later.rowKey().equals(operation.rowKey()));
+            page.add(
+                    isCompacted
+                            ? new Operation(
+                                    range.bucket(),
+                                    operation.opId(),
+                                    Operation.Kind.MOVE,
+                                    operation.checksum(),
+                                    Bytes.EMPTY,
+                                    Bytes.EMPTY)
+                            : operation);
+        }
+        return new BucketPage(
+                range.bucket(),
+                page,
+                page.isEmpty() ? afterOpId : Iterables.getLast(page).opId(),
+                CONTINUATION,
+                remaining.size() > maxCount);
+    }
+
+    private List<Operation> readOperations(ReadPoint point, String bucket) {
+        if (point.throughOpId() < compactionHorizon) {
+            throw new ServiceException(StorageError.READ_POINT_COMPACTED, "Compaction has passed " + point);
+        }
+        // A replica may have applied nothing after the read point's log index.
+        long throughOpId = Math.min(
+                point.throughOpId(), log.get((int) point.logIndex()).head().lastOpId());
+        return operationsByBucket.get(bucket).stream()
+                .filter(operation -> operation.opId() <= throughOpId)
+                .toList();
+    }
+
+    /** Lifts a fence below {@code bumpId}, and returns whether that bump may be a checkpoint. */
+    private boolean passFence(long bumpId) {
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
+        if (bumpId > epoch.findMaxCheckpointId(id).orElse(Long.MAX_VALUE)) {
+            lastBumpIdBeforeLift = source.getLastCheckpointId();
+            metadata.update((snapshot, changes) -> changes.put(
+                    SentinelEpoch.KEY, epoch.liftFence(epoch.findFence(id).orElseThrow())));
+        }
+        return bumpId > lastBumpIdBeforeLift;
+    }
+
+    private void evaluateWrite(ModelSource.Write write, List<Operation> operations) {
+        List<BucketRow> rows = List.of();
+        if (write.content() != null) {
+            String json = Json.encode(Map.of("_id", write.id(), "owner", write.owner(), "content", write.content()))
+                    .toUtf8();
+            var bson = RawBsonDocument.parse(json).getByteBuffer();
+            rows = RULES.evaluateDocument(write.collection(), Bytes.wrap(bson.array(), 0, bson.remaining()));
+        }
+
+        for (BucketRow previous : Objects.requireNonNullElse(
+                rowsByDocument.put(write.collection() + "/" + write.id(), rows), List.<BucketRow>of())) {
+            if (rows.stream()
+                    .noneMatch(row ->
+                            row.bucket().equals(previous.bucket()) && row.id().equals(previous.id()))) {
+                operations.add(createOperation(previous, Operation.Kind.REMOVE, Bytes.EMPTY, write.id()));
+            }
+        }
+        rows.forEach(row -> operations.add(createOperation(row, Operation.Kind.PUT, row.data(), write.id())));
+    }
+
+    private Operation createOperation(BucketRow row, Operation.Kind kind, Bytes data, String subkey) {
+        lastOpId = Math.max(lastOpId, lastBumpId) + 1;
+        return new Operation(
+                row.bucket(),
+                lastOpId,
+                kind,
+                Bytes.fromUtf8(id + "/" + lastOpId).hashCode(),
+                new RowKey(row.table(), row.id(), subkey).encode(),
+                data);
+    }
+
+    private void appendEntry(
+            long checkpointId, StreamState state, List<Operation> operations, List<ObservedRequest> requests) {
+        long checkpointIndex =
+                checkpointId > getHead().checkpointId() ? log.size() : getHead().checkpointIndex();
+        log.add(new FeedEntry(
+                new StreamHead(new LogPosition(log.size(), 0), lastOpId, checkpointId, checkpointIndex, state),
+                operations,
+                requests));
+    }
+}

@@ -1,0 +1,150 @@
+package io.sentinelsync.gateway.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.gateway.model.ModelCluster;
+import io.sentinelsync.gateway.model.ModelStream;
+import io.sentinelsync.stream.ObservedRequest;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MigrationTest {
+    private final Simulation simulation = new Simulation(2);
+    private final ModelCluster cluster = simulation.cluster;
+    private final ModelStream oldStream = simulation.firstStream;
+    private final ModelStream newStream = cluster.createStream();
+
+    @BeforeEach
+    void publishFirstRow() {
+        simulation.source.writeDocument("jobs", "1", "ana", "inspect");
+        simulation.publishCheckpoint();
+    }
+
+    @Test
+    void movesAndRollsBackOnlyAtBarriersRequestedAfterEachRoutingChange() {
+        SimulatedTablet ana = simulation.connectTablet("ana");
+
+        routeToNewStream(1000);
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
+
+        routeToNewStream(0);
+        assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+    }
+
+    @Test
+    void completesAnswerOnTheTabletsStreamWhenTheOtherCommitsItFirstAndNoBucketChanges() {
+        routeToNewStream(1000);
+        routeToNewStream(0);
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        long expectedId = cluster.bumpSentinel();
+
+        commitEvents(newStream);
+        assertThat(answer).isNotDone();
+        commitEvents(oldStream);
+
+        assertThat(answer).isCompletedWithValue(expectedId);
+        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+    }
+
+    @Test
+    void answersPendingRequestOnceTheOldStreamIsSealedBelowIt() {
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        routeToNewStream(1000);
+        long expectedId = cluster.bumpSentinel();
+        oldStream.sealLog();
+        simulation.deliverMessages();
+        assertThat(answer).isNotDone();
+
+        commitEvents(newStream);
+
+        assertThat(answer).isCompletedWithValue(expectedId);
+        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void servesUnmovedUsersWhileTheNewStreamHasNoQuorumOrResnapshots(boolean hasQuorum) {
+        routeToNewStream(Math.floorMod(ObservedRequest.computeUserKey("ana"), 1000));
+        assertThat(cluster.getRouting().highestPermille()).isPositive();
+        if (hasQuorum) {
+            newStream.startResnapshot();
+        } else {
+            cluster.removeQuorum(newStream);
+        }
+
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        long expectedId = simulation.publishCheckpoint();
+
+        assertThat(answer).isCompletedWithValue(expectedId);
+        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+    }
+
+    @Test
+    void startsMovedUserOnTheOldStreamWhileTheNewOneResnapshots() {
+        routeToNewStream(1000);
+        newStream.startResnapshot();
+        simulation.publishCheckpoint();
+
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+        newStream.finishResnapshot();
+        simulation.publishCheckpoint();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void withholdsNewStreamFromReconnectingTabletUntilItPassesTheOldHeadOrFloor(boolean isOldStreamDeleted) {
+        long oldCheckpointId = cluster.bumpSentinel();
+        commitEvents(oldStream);
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        ana.disconnect();
+        routeToNewStream(1000);
+        if (isOldStreamDeleted) {
+            cluster.routeToStream(newStream, oldCheckpointId);
+            cluster.removeQuorum(oldStream);
+        }
+
+        ana.connectTo(simulation.hubs.get(1));
+        simulation.deliverMessages();
+        assertThat(ana.receivedWrites).hasSize(1);
+        commitEvents(newStream);
+
+        assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
+    }
+
+    @Test
+    void movesConnectedTabletWhoseStreamWasDeleted() {
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        oldStream.sealLog();
+        cluster.routeToStream(newStream, oldStream.getHead().checkpointId());
+        simulation.deliverMessages();
+
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
+    }
+
+    private void routeToNewStream(int permille) {
+        cluster.routeToCandidate(newStream, permille);
+        simulation.deliverMessages();
+    }
+
+    private void commitEvents(ModelStream stream) {
+        stream.consumeEvents(Integer.MAX_VALUE);
+        simulation.deliverMessages();
+    }
+}

@@ -1,0 +1,185 @@
+package io.sentinelsync.gateway.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.model.ModelStream;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.StreamState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Set the system property {@code gateway.seedCount} for a longer run. A failure names its seed. */
+class RandomizedSyncTest {
+    @Test
+    void keepsCheckpointsWholeAndMonotonicAndDeliversEveryAnswerUnderFaults() {
+        int answerCount = IntStream.range(0, Integer.getInteger("gateway.seedCount", 500))
+                .parallel()
+                .map(seed -> {
+                    try {
+                        return new Scenario(seed).runAndCountAnswers();
+                    } catch (RuntimeException | AssertionError e) {
+                        throw new AssertionError("The scenario failed with seed=" + seed, e);
+                    }
+                })
+                .sum();
+
+        assertThat(answerCount).isGreaterThan(1_000);
+    }
+
+    private static final class Scenario {
+        private record Edit(SimulatedTablet tablet, long precedingCheckpointId, CompletableFuture<Long> answer) {}
+
+        private final Simulation simulation;
+        private final Random random;
+        private final List<SimulatedTablet> tablets = new ArrayList<>();
+        private final List<Edit> edits = new ArrayList<>();
+        /** The active stream, then the candidate if there is one. */
+        private final List<ModelStream> streams = new ArrayList<>();
+
+        Scenario(long seed) {
+            simulation = new Simulation(seed);
+            random = simulation.random;
+            streams.add(simulation.firstStream);
+            for (int index = 0; index < 7; index++) {
+                tablets.add(new SimulatedTablet(simulation, "user" + index % 6));
+                tablets.get(index).connectTo(selectRandom(simulation.hubs));
+            }
+        }
+
+        int runAndCountAnswers() {
+            for (int round = 0; round < 5; round++) {
+                simulation.cluster.setFaultProbability(selectRandom(List.of(0.0, 0.02, 0.1)));
+                int maxPauseMillis = selectRandom(List.of(2, 20, 100));
+                // A round omits some kinds of steps, because later writes and reconnects would hide a missing
+                // checkpoint.
+                int firstStepKind = selectRandom(List.of(0, 0, 6, 10));
+                for (int remaining = random.nextInt(200); remaining > 0; remaining--) {
+                    runStep(random.nextInt(firstStepKind, 24));
+                    simulation.advanceTime(random.nextInt(maxPauseMillis));
+                }
+                endFaults();
+                checkConvergence();
+            }
+            tablets.forEach(SimulatedTablet::disconnect);
+            simulation.deliverMessages();
+            assertThat(simulation.hubs)
+                    .allSatisfy(hub -> assertThat(hub.getStatus().bucketCount())
+                            .as("leaked subscriptions")
+                            .isZero());
+            return (int) edits.stream()
+                    .filter(edit -> !edit.answer().isCompletedExceptionally())
+                    .count();
+        }
+
+        private void runStep(int kind) {
+            SimulatedTablet tablet = selectRandom(tablets);
+            ModelStream stream = selectRandom(streams);
+            String crew = "crew" + random.nextInt(3);
+            switch (kind) {
+                case 0, 1 -> writeDocument("jobs", tablet.userId, "job " + random.nextInt());
+                case 2, 3 -> writeDocument("shifts", crew, "shift " + random.nextInt());
+                case 4, 5 -> writeDocument("memberships", tablet.userId, crew);
+                case 6 ->
+                    writeDocument(
+                            random.nextInt(4) == 0 ? "notices" : "jobs", tablet.userId, "text " + random.nextInt());
+                case 10, 13 ->
+                    edits.add(new Edit(
+                            tablet,
+                            simulation.source.getLastCheckpointId(),
+                            selectRandom(simulation.hubs)
+                                    .requestCheckpoint(
+                                            ObservedRequest.computeUserKey(tablet.userId), edits.size() % 2 == 0)));
+                case 7 -> tablet.connectTo(selectRandom(simulation.hubs));
+                case 8 -> tablet.setPaused(random.nextInt(3) == 0);
+                case 11 ->
+                    selectRandom(List.<Runnable>of(
+                                    stream::startResnapshot,
+                                    stream::compactStorage,
+                                    stream::compactStorage,
+                                    tablet::disconnect))
+                            .run();
+                case 12 -> stream.finishResnapshot();
+                case 9 -> advanceMigration();
+                case 14, 15, 16, 17 -> simulation.cluster.bumpSentinel();
+                default -> stream.consumeEvents(1 + random.nextInt(12));
+            }
+        }
+
+        private void writeDocument(String collection, String owner, String content) {
+            simulation.source.writeDocument(
+                    collection, "id" + random.nextInt(10), owner, random.nextInt(6) == 0 ? null : content);
+        }
+
+        private void advanceMigration() {
+            int permille = simulation.cluster.getRouting().candidatePermille();
+            if (streams.size() == 1) {
+                streams.add(simulation.cluster.createStream());
+                streams.get(1).consumeEvents(Integer.MAX_VALUE);
+                return;
+            }
+            ModelStream unrouted = streams.get(permille == 0 ? 1 : 0);
+            if (unrouted.getHead().state() == StreamState.RETIRED) {
+                streams.remove(unrouted);
+                simulation.cluster.routeToStream(
+                        streams.get(0),
+                        Math.max(
+                                unrouted.getHead().checkpointId(),
+                                simulation.cluster.getRouting().floorCheckpointId()));
+                simulation.cluster.removeQuorum(unrouted);
+            } else if (permille % 1000 == 0 && random.nextInt(3) == 0) {
+                unrouted.sealLog();
+            } else {
+                simulation.cluster.routeToCandidate(streams.get(1), selectRandom(List.of(0, 500, 1000, 1000)));
+            }
+        }
+
+        private void endFaults() {
+            simulation.cluster.setFaultProbability(0);
+            streams.forEach(ModelStream::finishResnapshot);
+            tablets.forEach(tablet -> tablet.setPaused(false));
+            for (int second = 0; second < 15; second++) {
+                tablets.stream()
+                        .filter(tablet -> !tablet.isConnected())
+                        .forEach(tablet -> tablet.connectTo(selectRandom(simulation.hubs)));
+                simulation.cluster.publishCheckpoint();
+                simulation.advanceTime(1_000);
+            }
+        }
+
+        private void checkConvergence() {
+            for (SimulatedTablet tablet : tablets) {
+                assertThat(tablet.client.getRows())
+                        .isEqualTo(simulation.source.computeExpectedRows(
+                                tablet.userId, simulation.source.getLastCheckpointId()));
+                assertThat(tablet.client.getStreamId())
+                        .isEqualTo(simulation
+                                .cluster
+                                .getRouting()
+                                .getRoutedStream(ObservedRequest.computeUserKey(tablet.userId)));
+            }
+            for (Edit edit : edits) {
+                assertThat(edit.answer()).isDone();
+                if (edit.answer().isCompletedExceptionally()) {
+                    assertThatThrownBy(edit.answer()::join)
+                            .matches(failure -> ServiceException.hasCode(failure, GatewayError.SNAPSHOT_IN_PROGRESS));
+                } else {
+                    assertThat(edit.answer().join())
+                            .as("answer")
+                            .isGreaterThan(edit.precedingCheckpointId())
+                            .isLessThanOrEqualTo(edit.tablet().client.getCheckpointId());
+                }
+            }
+        }
+
+        private <T> T selectRandom(List<T> options) {
+            return options.get(random.nextInt(options.size()));
+        }
+    }
+}

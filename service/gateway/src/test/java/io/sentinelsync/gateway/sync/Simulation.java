@@ -1,0 +1,122 @@
+package io.sentinelsync.gateway.sync;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sentinelsync.gateway.GatewayLimits;
+import io.sentinelsync.gateway.model.ModelCluster;
+import io.sentinelsync.gateway.model.ModelSource;
+import io.sentinelsync.gateway.model.ModelStream;
+import io.sentinelsync.stream.ObservedRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs two gateways' hubs against a {@link ModelCluster} on one thread, with seeded delays and a virtual clock. */
+final class Simulation {
+    private record Task(long dueMillis, long sequence, Runnable action) {}
+
+    final Random random;
+    final ModelCluster cluster;
+    final ModelSource source;
+    final ModelStream firstStream;
+    final SendBudget sendBudget = new SendBudget(1 << 20);
+    final BucketBudget bucketBudget;
+    final List<RuleSetHub> hubs = new ArrayList<>();
+    /** The time that a worker takes for a large bucket resolution. */
+    long resolutionMillis = 5;
+
+    private final Queue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::sequence));
+    private long nowMillis;
+    private long taskCount;
+
+    Simulation(long seed) {
+        this(seed, GatewayLimits.createDefault());
+    }
+
+    Simulation(long seed, GatewayLimits limits) {
+        bucketBudget = new BucketBudget(limits);
+        random = new Random(seed);
+        cluster = new ModelCluster(
+                task -> scheduleTask(random.nextInt(random.nextInt(20) == 0 ? 600 : 10), task), random);
+        source = cluster.getSource();
+        firstStream = cluster.createStream();
+        cluster.routeToStream(firstStream, 0);
+        cluster.publishCheckpoint();
+        for (int index = 0; index < 2; index++) {
+            var environment = new SyncEnvironment(
+                    cluster,
+                    cluster,
+                    cluster,
+                    cluster::readLatest,
+                    stream -> CompletableFuture.completedFuture(ModelStream.RULES::resolveBuckets),
+                    task -> scheduleTask(resolutionMillis, task),
+                    () -> MILLISECONDS.toNanos(nowMillis),
+                    random::nextLong,
+                    limits,
+                    sendBudget,
+                    bucketBudget,
+                    new PageCache(1 << 20),
+                    failure -> {});
+            var hub = RuleSetHub.start(
+                    cluster.getRouting(),
+                    cluster.getSnapshot(),
+                    environment,
+                    task -> scheduleTask(0, task),
+                    task -> scheduleTask(1, task));
+            cluster.subscribe(hub::updateRouting);
+            hubs.add(hub);
+        }
+        tickHubs();
+    }
+
+    void scheduleTask(long delayMillis, Runnable action) {
+        tasks.add(new Task(nowMillis + delayMillis, taskCount++, action));
+    }
+
+    void advanceTime(long millis) {
+        cluster.notifyFeeds();
+        long endMillis = nowMillis + millis;
+        while (tasks.element().dueMillis() <= endMillis) {
+            Task task = tasks.remove();
+            nowMillis = task.dueMillis();
+            task.action().run();
+        }
+        nowMillis = endMillis;
+    }
+
+    /** Runs long enough for every message in transit, and those that it causes, to arrive. */
+    void deliverMessages() {
+        advanceTime(4_000);
+    }
+
+    long publishCheckpoint() {
+        long checkpointId = cluster.publishCheckpoint();
+        deliverMessages();
+        return checkpointId;
+    }
+
+    SimulatedTablet connectTablet(String userId) {
+        var tablet = new SimulatedTablet(this, userId);
+        tablet.connectTo(hubs.get(0));
+        deliverMessages();
+        return tablet;
+    }
+
+    /** Requests a checkpoint at the gateway that {@link #connectTablet} does not use. */
+    CompletableFuture<Long> requestCheckpoint(String userId) {
+        CompletableFuture<Long> answer = hubs.get(1).requestCheckpoint(ObservedRequest.computeUserKey(userId), false);
+        advanceTime(1);
+        return answer;
+    }
+
+    private void tickHubs() {
+        bucketBudget.onTimer();
+        hubs.forEach(RuleSetHub::onTimer);
+        scheduleTask(RuleSetHub.TICK_INTERVAL.toMillis(), this::tickHubs);
+    }
+}

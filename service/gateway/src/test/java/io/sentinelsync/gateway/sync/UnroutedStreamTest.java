@@ -1,0 +1,178 @@
+package io.sentinelsync.gateway.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.gateway.model.ModelCluster;
+import io.sentinelsync.gateway.model.ModelStream;
+import io.sentinelsync.stream.ObservedRequest;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** All users are routed to the new stream, and the old one is kept for a rollback. */
+class UnroutedStreamTest {
+    enum Fault {
+        STALL,
+        RESNAPSHOT,
+        NO_QUORUM
+    }
+
+    private final Simulation simulation = new Simulation(3);
+    private final ModelCluster cluster = simulation.cluster;
+    private final ModelStream oldStream = simulation.firstStream;
+    private final ModelStream newStream = cluster.createStream();
+
+    @BeforeEach
+    void routeToNewStream() {
+        simulation.source.writeDocument("jobs", "1", "ana", "open");
+        cluster.routeToCandidate(newStream, 1000);
+        simulation.publishCheckpoint();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void admitsAndConfirmsWithoutTheOldStreamAndKeepsTheEditAcrossRollback(Fault fault) {
+        injectFault(oldStream, fault);
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        publishOn(newStream);
+        publishOn(newStream);
+        assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
+        long answerId = confirmEdit(ana, newStream);
+
+        cluster.restoreQuorum(oldStream);
+        cluster.routeToCandidate(newStream, 0);
+        ana.connectTo(simulation.hubs.get(1));
+        simulation.deliverMessages();
+        assertThat(ana.client.getCheckpointId()).isEqualTo(answerId);
+        assertThat(ana.client.getRows()).containsEntry("jobs/1", "closed");
+
+        oldStream.finishResnapshot();
+        simulation.publishCheckpoint();
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+        assertThat(ana.client.getRows()).containsEntry("jobs/1", "closed");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void admitsAndConfirmsWithoutTheCandidateAfterRollback(Fault fault) {
+        cluster.routeToCandidate(newStream, 0);
+        injectFault(newStream, fault);
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        publishOn(oldStream);
+
+        confirmEdit(ana, oldStream);
+    }
+
+    @Test
+    void startsAboveTheCheckpointsOfAStreamWhoseHeadIsUnreadable() {
+        cluster.routeToCandidate(newStream, 0);
+        long seenId = publishOn(oldStream);
+        cluster.routeToCandidate(newStream, 1000);
+        cluster.removeQuorum(oldStream);
+
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        publishOn(newStream);
+        assertThat(ana.receivedWrites).isEmpty();
+        publishOn(newStream);
+
+        assertThat(ana.client.getCheckpointId()).isGreaterThan(seenId);
+    }
+
+    @Test
+    void answersOnlyAboveTheHeadOfAnOldStreamThatIsAheadOfTheRestoredSource() {
+        long discardedId = simulation.source.getLastCheckpointId() + (2 << 16);
+        oldStream.publishDiscardedCheckpoint(discardedId);
+        oldStream.startResnapshot();
+        simulation.deliverMessages();
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+
+        publishOn(newStream);
+        assertThat(answer).isNotDone();
+        assertThat(publishOn(newStream)).isGreaterThan(discardedId).isEqualTo(answer.getNow(0L));
+    }
+
+    @Test
+    void staysAboveADiscardedCheckpointThatNoGatewayHasSeen() {
+        long discardedId = simulation.source.getLastCheckpointId() + (100 << 16);
+        cluster.removeQuorum(oldStream);
+        SimulatedTablet ana = simulation.connectTablet("ana");
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+
+        publishOn(newStream);
+        publishOn(newStream);
+
+        assertThat(answer.getNow(0L)).isGreaterThan(discardedId);
+        assertThat(ana.client.getCheckpointId()).isGreaterThan(discardedId);
+    }
+
+    @Test
+    void waitsForTheOldStreamAgainOnceItHasLiftedItsFence() {
+        confirmEdit(simulation.connectTablet("ana"), newStream);
+
+        // The gateway's copy of the metadata still shows the fence.
+        oldStream.consumeEvents(Integer.MAX_VALUE);
+        CompletableFuture<Long> answer =
+                simulation.hubs.get(1).requestCheckpoint(ObservedRequest.computeUserKey("ana"), false);
+        simulation.advanceTime(0);
+        cluster.bumpSentinel();
+        newStream.consumeEvents(Integer.MAX_VALUE);
+        simulation.advanceTime(400);
+
+        assertThat(answer).isNotDone();
+    }
+
+    @Test
+    void startsAboveAFloorThatWasRaisedBetweenTheReadsOfTheRoutingAndTheSealedHead() {
+        long lostId = cluster.bumpSentinel();
+        var ana = new SimulatedTablet(simulation, "ana");
+        cluster.runBeforeNextHeadRead(() -> {
+            cluster.putRuleSet(cluster.getRouting().withFloorAtLeast(lostId));
+            oldStream.sealLog();
+        });
+
+        ana.connectTo(simulation.hubs.get(0));
+        simulation.deliverMessages();
+        assertThat(ana.receivedWrites).isEmpty();
+        publishOn(newStream);
+
+        assertThat(ana.client.getCheckpointId()).isGreaterThan(lostId);
+    }
+
+    /** A stream stalls by itself, because the tests pass it no events. */
+    private void injectFault(ModelStream stream, Fault fault) {
+        switch (fault) {
+            case STALL -> {}
+            case RESNAPSHOT -> stream.startResnapshot();
+            case NO_QUORUM -> cluster.removeQuorum(stream);
+        }
+        simulation.deliverMessages();
+    }
+
+    private long confirmEdit(SimulatedTablet ana, ModelStream routedStream) {
+        simulation.source.writeDocument("jobs", "1", "ana", "closed");
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        simulation.deliverMessages();
+        assertThat(answer).isNotDone();
+
+        long expectedId = publishOn(routedStream);
+        if (!answer.isDone()) {
+            // The first bypass sets the fence, and needs a bump above it.
+            expectedId = publishOn(routedStream);
+        }
+
+        assertThat(answer).isCompletedWithValue(expectedId);
+        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(ana.client.getRows()).containsEntry("jobs/1", "closed");
+        return expectedId;
+    }
+
+    private long publishOn(ModelStream stream) {
+        long checkpointId = cluster.bumpSentinel();
+        stream.consumeEvents(Integer.MAX_VALUE);
+        simulation.deliverMessages();
+        return checkpointId;
+    }
+}

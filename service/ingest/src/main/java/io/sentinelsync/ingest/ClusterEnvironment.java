@@ -1,0 +1,104 @@
+package io.sentinelsync.ingest;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.SpoolPlacement;
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.ingest.protocol.IngestEnvironment;
+import io.sentinelsync.ingest.spool.SpoolError;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link IngestEnvironment} of a running node. */
+final class ClusterEnvironment implements IngestEnvironment {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterEnvironment.class);
+
+    private record Spools(SpoolPlacement placement, List<NodeId> nodes) {}
+
+    private final ClusterContext cluster;
+    private final Executor executor;
+    private final RateLimiter logLimiter = RateLimiter.create(0.2);
+    private volatile @Nullable Spools spools;
+
+    ClusterEnvironment(ClusterContext cluster, Executor executor) {
+        this.cluster = cluster;
+        this.executor = executor;
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void scheduleTask(long delayNanos, Runnable task) {
+        try {
+            cluster.getRpc().getEventLoops().schedule(task, delayNanos, NANOSECONDS);
+        } catch (RejectedExecutionException e) {
+            // The node is stopping.
+        }
+    }
+
+    @Override
+    public Executor getExecutor() {
+        return executor;
+    }
+
+    @Override
+    public List<NodeId> listSpools() {
+        SpoolPlacement placement = SpoolPlacement.readFrom(cluster.getMetadata().getSnapshot());
+        Spools cached = spools;
+        if (cached == null || !cached.placement().equals(placement)) {
+            Stream<NodeId> staying = placement.listTargetVoters().stream().map(Member::id);
+            cached = new Spools(
+                    placement,
+                    Stream.concat(staying, placement.leavingMembers().stream()).toList());
+            spools = cached;
+        }
+        return cached.nodes();
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        return cluster.getMetadata()
+                .getSnapshot()
+                .get(NodeRecord.TABLE.getKey(node))
+                .map(record -> cluster.getRpc().call(record.address(), method, request, timeout))
+                .orElseGet(() -> failedFuture(createNoSpoolError(node)));
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return cluster.getBackgroundBudget();
+    }
+
+    @Override
+    public void reportDefect(Throwable failure) {
+        if (failure instanceof Error) {
+            cluster.reportFatalError(failure);
+        } else if (logLimiter.tryAcquire()) {
+            LOG.error("{}: A task of a spool or its cursor failed and is repeated.", CoreError.INTERNAL_ERROR, failure);
+        }
+    }
+
+    static ServiceException createNoSpoolError(NodeId node) {
+        return new ServiceException(
+                SpoolError.SPOOL_UNAVAILABLE, "The node %s has no spool, or is still loading it.".formatted(node));
+    }
+}

@@ -1,0 +1,32 @@
+package io.sentinelsync.ingest.protocol;
+
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The clock, threads and network of one node. Thread-safe. */
+public interface IngestEnvironment {
+    /** Returns the monotonic time, which drives only pacing and retries (I2). */
+    long getNanos();
+
+    /** Runs {@code task}, which must not block, after {@code delayNanos}. */
+    void scheduleTask(long delayNanos, Runnable task);
+
+    /** Returns an executor for tasks that can block. Its users limit their own tasks. */
+    Executor getExecutor();
+
+    /** Returns the nodes that have a spool, in the order in which they become readers. Leaving ones are last. */
+    List<NodeId> listSpools();
+
+    /** The result completes on a thread that must not block. */
+    <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+    BackgroundBudget getBackgroundBudget();
+
+    /** Reports an unexpected failure, after which the caller tries again. */
+    void reportDefect(Throwable failure);
+}

@@ -1,0 +1,276 @@
+package io.sentinelsync.ingest.protocol;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.spool.EventCodec;
+import io.sentinelsync.ingest.spool.ResumePoint;
+import io.sentinelsync.rpc.Lane;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.ChangeEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The RPC methods of a spool. */
+public final class SpoolMethods {
+    /** An event of a segment. It means the same in every spool that has a copy of the segment. */
+    public record SegmentOffset(long segmentId, long eventIndex) {
+        void writeTo(BinaryWriter writer) {
+            writer.writeLong(segmentId).writeVarLong(eventIndex);
+        }
+
+        static SegmentOffset readFrom(BinaryReader reader) {
+            return new SegmentOffset(reader.readLong(), reader.readVarLong());
+        }
+    }
+
+    /**
+     * Asks for the stream's events from {@code offset}, or, if that leads to no further sentinel event, from {@code
+     * sentinel} in another segment.
+     *
+     * @param sentinel the last sentinel event before {@code offset}
+     */
+    public record ReadRequest(
+            StreamId streamId,
+            SentinelId sentinel,
+            @Nullable SegmentOffset offset,
+            int maxBytes) {
+        void writeTo(BinaryWriter writer) {
+            sentinel.writeTo(writer.writeLong(streamId.value()));
+            writeOptional(offset, SegmentOffset::writeTo, writer.writeVarLong(maxBytes));
+        }
+
+        static ReadRequest readFrom(BinaryReader reader) {
+            var streamId = new StreamId(reader.readLong());
+            SentinelId sentinel = SentinelId.readFrom(reader);
+            int maxBytes = reader.readVarInt();
+            return new ReadRequest(streamId, sentinel, readOptional(reader, SegmentOffset::readFrom), maxBytes);
+        }
+    }
+
+    /** What a spool has for a {@link ReadRequest}. */
+    public enum ReadOutcome {
+        /** The events follow the request's offset. */
+        CONTINUED,
+        /** The events start with the request's sentinel event. */
+        RESTARTED,
+        /** The spool's cursor has yet to deliver the request's sentinel event. */
+        BEHIND,
+        /** No segment continues from the request's sentinel event, and the spool's cursor will not deliver it. */
+        ABSENT
+    }
+
+    /**
+     * Events of one segment.
+     *
+     * @param cursorId identifies the cursor of the source that delivered them
+     * @param hasBacklog whether a size limit ended the reply
+     */
+    public record ReadReply(
+            ReadOutcome outcome,
+            List<ChangeEvent> events,
+            @Nullable SegmentOffset nextOffset,
+            long cursorId,
+            boolean hasBacklog) {
+        static ReadReply createEmpty(ReadOutcome outcome) {
+            return new ReadReply(outcome, List.of(), null, 0, false);
+        }
+
+        void writeTo(BinaryWriter writer) {
+            EventCodec.writeEvents(events, writer.writeString(outcome.name()));
+            writeOptional(nextOffset, SegmentOffset::writeTo, writer);
+            // Release 0.2.0 reads one more flag.
+            writer.writeLong(cursorId).writeBoolean(hasBacklog).writeBoolean(false);
+        }
+
+        static ReadReply readFrom(BinaryReader reader) {
+            return new ReadReply(
+                    ReadOutcome.valueOf(reader.readString()),
+                    EventCodec.readEvents(reader),
+                    readOptional(reader, SegmentOffset::readFrom),
+                    reader.readLong(),
+                    reader.readBoolean());
+        }
+    }
+
+    /**
+     * Asks a reader for its last sentinel event, once that is above {@code knownCounter}.
+     *
+     * @param positionCounter a counter from which the spool must be able to serve the stream, or 0
+     */
+    record HeadRequest(StreamId streamId, long positionCounter, long knownCounter) {
+        void writeTo(BinaryWriter writer) {
+            writer.writeLong(streamId.value()).writeVarLong(positionCounter).writeVarLong(knownCounter);
+        }
+
+        static HeadRequest readFrom(BinaryReader reader) {
+            return new HeadRequest(new StreamId(reader.readLong()), reader.readVarLong(), reader.readVarLong());
+        }
+    }
+
+    /** Tells a spool that a stream has waited in vain for the events after {@code sentinel}. */
+    record SilenceReport(StreamId streamId, SentinelId sentinel) {
+        void writeTo(BinaryWriter writer) {
+            sentinel.writeTo(writer.writeLong(streamId.value()));
+        }
+
+        static SilenceReport readFrom(BinaryReader reader) {
+            return new SilenceReport(new StreamId(reader.readLong()), SentinelId.readFrom(reader));
+        }
+    }
+
+    /** The counter of a stream's committed position, or {@link Long#MAX_VALUE} if it needs no past events. */
+    public record StreamPosition(StreamId streamId, long counter) {}
+
+    /**
+     * What a spool tells its peers in each heartbeat.
+     *
+     * @param isLive whether it has a reader that gets events from the source, however slowly
+     * @param resumePoint where its cursor is
+     * @param hasCopiedAll whether it holds every needed event that it has been offered
+     * @param heldCounters release 0.2.0 neither writes nor reads this last field, and is assumed to hold everything
+     */
+    record PeerState(
+            boolean isLive, @Nullable ResumePoint resumePoint, boolean hasCopiedAll, List<CounterRange> heldCounters) {
+        long getCounter() {
+            return resumePoint == null ? 0 : resumePoint.sentinel().counter();
+        }
+
+        void writeTo(BinaryWriter writer) {
+            writeOptional(resumePoint, ResumePoint::writeTo, writer.writeBoolean(isLive));
+            writer.writeBoolean(hasCopiedAll).writeVarLong(heldCounters.size());
+            heldCounters.forEach(range -> writer.writeVarLong(range.first()).writeVarLong(range.end()));
+        }
+
+        static PeerState readFrom(BinaryReader reader) {
+            return new PeerState(
+                    reader.readBoolean(),
+                    readOptional(reader, ResumePoint::readFrom),
+                    reader.readBoolean(),
+                    reader.hasRemaining()
+                            ? reader.readList(unused -> new CounterRange(reader.readVarLong(), reader.readVarLong()))
+                            : List.of(new CounterRange(0, Long.MAX_VALUE)));
+        }
+    }
+
+    /** The counters from {@code first} up to but excluding {@code end}. */
+    public record CounterRange(long first, long end) {
+        static List<CounterRange> listRanges(RangeSet<Long> counters) {
+            return counters.asRanges().stream()
+                    .map(range -> new CounterRange(range.lowerEndpoint(), range.upperEndpoint()))
+                    .toList();
+        }
+
+        public Range<Long> toRange() {
+            return Range.closedOpen(first, end);
+        }
+    }
+
+    public record OfferRequest(List<CounterRange> missingCounters) {}
+
+    record SegmentSummary(long segmentId, CounterRange counters, long storedBytes) {}
+
+    /**
+     * Segments that hold missing counters, those that reach furthest first.
+     *
+     * @param recordingCounter the first counter of the segment that the peer is recording, or {@link Long#MAX_VALUE}
+     */
+    record Offer(List<SegmentSummary> segments, long recordingCounter) {}
+
+    record BlockRequest(long segmentId, long offset) {}
+
+    /** How long a spool holds a request for which it has nothing. */
+    static final Duration MAX_WAIT = Duration.ofMillis(250);
+
+    /** Ends a call to a node that is paused or cut off. Nothing waits for it while another spool is ahead. */
+    static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    static final RpcMethod<ReadRequest, ReadReply> READ_EVENTS = createReadMethod("ingest.readEvents", Lane.FEED);
+    static final RpcMethod<ReadRequest, ReadReply> READ_BACKLOG = createReadMethod("ingest.readBacklog", Lane.BULK);
+
+    static final RpcMethod<HeadRequest, Optional<SentinelId>> AWAIT_HEAD = new RpcMethod<>(
+            "ingest.awaitHead",
+            Lane.CONTROL,
+            new Codec<>(HeadRequest::writeTo, HeadRequest::readFrom),
+            new Codec<>(
+                    (head, writer) -> writeOptional(head.orElse(null), SentinelId::writeTo, writer),
+                    reader -> Optional.ofNullable(readOptional(reader, SentinelId::readFrom))));
+
+    /** Returns whether the spool has a live reader that will deliver those events. */
+    static final RpcMethod<SilenceReport, Boolean> REPORT_SILENCE = new RpcMethod<>(
+            "ingest.reportSilence",
+            Lane.CONTROL,
+            new Codec<>(SilenceReport::writeTo, SilenceReport::readFrom),
+            Codec.ofJson(Boolean.class));
+
+    static final RpcMethod<StreamPosition, Boolean> REPORT_POSITION = new RpcMethod<>(
+            "ingest.reportPosition", Lane.CONTROL, Codec.ofJson(StreamPosition.class), RpcMethod.ACKNOWLEDGEMENT);
+
+    static final RpcMethod<Boolean, PeerState> GET_STATE = new RpcMethod<>(
+            "ingest.getState",
+            Lane.CONTROL,
+            RpcMethod.ACKNOWLEDGEMENT,
+            new Codec<>(PeerState::writeTo, PeerState::readFrom));
+
+    static final RpcMethod<OfferRequest, Offer> OFFER_SEGMENTS = new RpcMethod<>(
+            "ingest.offerSegments", Lane.BULK, Codec.ofJson(OfferRequest.class), Codec.ofJson(Offer.class));
+
+    static final RpcMethod<BlockRequest, Bytes> READ_BLOCKS =
+            new RpcMethod<>("ingest.readBlocks", Lane.BULK, Codec.ofJson(BlockRequest.class), Codec.BYTES);
+
+    public static final RpcMethod<Boolean, SpoolStatus> GET_STATUS = new RpcMethod<>(
+            "ingest.getStatus", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SpoolStatus.class));
+
+    /** Receives the handlers of the methods. */
+    public interface Registry {
+        <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+    }
+
+    private SpoolMethods() {}
+
+    /** Registers every method. {@code node} returns the node's spool, or throws if there is none. */
+    public static void registerHandlers(Registry registry, Supplier<SpoolNode> node) {
+        registry.register(READ_EVENTS, request -> node.get().getServer().readEvents(request, false));
+        registry.register(READ_BACKLOG, request -> node.get().getServer().readEvents(request, true));
+        registry.register(AWAIT_HEAD, request -> node.get().getServer().awaitHead(request));
+        registry.register(OFFER_SEGMENTS, request -> node.get().getCopier().offerSegments(request));
+        registry.register(READ_BLOCKS, request -> node.get().getCopier().readBlocks(request));
+        registry.register(
+                REPORT_POSITION, position -> completedFuture(node.get().recordPosition(position)));
+        registry.register(REPORT_SILENCE, report -> completedFuture(node.get().handleSilence(report)));
+        registry.register(GET_STATE, unused -> completedFuture(node.get().getState()));
+        registry.register(GET_STATUS, unused -> completedFuture(node.get().getStatus()));
+    }
+
+    private static RpcMethod<ReadRequest, ReadReply> createReadMethod(String name, Lane lane) {
+        return new RpcMethod<>(
+                name,
+                lane,
+                new Codec<>(ReadRequest::writeTo, ReadRequest::readFrom),
+                new Codec<>(ReadReply::writeTo, ReadReply::readFrom));
+    }
+
+    private static <T> void writeOptional(@Nullable T value, BiConsumer<T, BinaryWriter> encoder, BinaryWriter writer) {
+        writer.writeBoolean(value != null);
+        if (value != null) {
+            encoder.accept(value, writer);
+        }
+    }
+
+    private static <T> @Nullable T readOptional(BinaryReader reader, Function<BinaryReader, T> decoder) {
+        return reader.readBoolean() ? decoder.apply(reader) : null;
+    }
+}

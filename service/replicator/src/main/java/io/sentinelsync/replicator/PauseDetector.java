@@ -1,0 +1,34 @@
+package io.sentinelsync.replicator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Tells a periodic task that its process has just resumed from a pause. Everything that the process last heard from other
+ * nodes is then as old as the pause, so they would all appear to be behind. No I/O or clock. Not thread-safe.
+ */
+public final class PauseDetector {
+    private static final long MIN_PAUSE_NANOS = SECONDS.toNanos(1);
+
+    /** Covers a failure detector's round, storage's progress reports and the step-down of a deposed leader. */
+    private static final long SETTLE_NANOS = SECONDS.toNanos(2);
+
+    private long lastRunNanos;
+    private long resumedAtNanos;
+    private boolean isSettling;
+
+    public PauseDetector(long nowNanos) {
+        lastRunNanos = nowNanos;
+    }
+
+    /** A further pause does not extend the wait, so a task that is always late still sees a real stall. */
+    public boolean checkViewStale(long nowNanos) {
+        if (isSettling) {
+            isSettling = nowNanos - resumedAtNanos < SETTLE_NANOS;
+        } else if (nowNanos - lastRunNanos >= MIN_PAUSE_NANOS) {
+            isSettling = true;
+            resumedAtNanos = nowNanos;
+        }
+        lastRunNanos = nowNanos;
+        return isSettling;
+    }
+}

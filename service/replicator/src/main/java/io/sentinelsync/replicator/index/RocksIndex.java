@@ -1,0 +1,186 @@
+package io.sentinelsync.replicator.index;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DurableFiles;
+import io.sentinelsync.core.MemoryBudget;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.rocksdb.RocksBatch;
+import io.sentinelsync.rocksdb.RocksCursor;
+import io.sentinelsync.rocksdb.RocksError;
+import io.sentinelsync.rocksdb.RocksFamily;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rocksdb.RocksStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member's document index in RocksDB. Reads are thread-safe, and can fail while the database is being replaced. */
+public final class RocksIndex implements IndexReader, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksIndex.class);
+    private static final String CORRUPTION_MARKER = "CORRUPTED";
+    private static final long MAX_FILTER_BYTES = MemoryBudget.KEY_FILTER.getBytes();
+
+    private static final RocksFamily FAMILY =
+            new RocksFamily(RocksFamily.DEFAULT.name(), RocksFamily.DEFAULT.blockBytes(), RocksIndex::configureFamily);
+
+    private final RocksResources resources;
+    private final Path directory;
+    private final Path databaseDirectory;
+    private final Executor scanExecutor;
+
+    private volatile RocksStore store;
+    private volatile KeyFilter keyFilter;
+    private volatile boolean isCorrupted;
+
+    /** Opens the index in {@code directory}. A corrupted one is emptied, and the log or a peer then rebuilds it. */
+    public RocksIndex(RocksResources resources, Path directory, Executor scanExecutor) throws IOException {
+        this.scanExecutor = scanExecutor;
+        this.resources = resources;
+        this.directory = directory;
+        databaseDirectory = directory.resolve("index");
+        store = openIntactStore();
+        keyFilter = new KeyFilter(store, FAMILY, scanExecutor, MAX_FILTER_BYTES);
+    }
+
+    @Override
+    public @Nullable Bytes readValue(Bytes key) {
+        if (!keyFilter.mightContain(key)) {
+            return null;
+        }
+        try {
+            byte[] value = store.get(FAMILY, key.toArray());
+            if (value == null) {
+                keyFilter.recordMiss(key);
+                return null;
+            }
+            return Bytes.wrap(value);
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
+    }
+
+    @Override
+    public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
+        NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+        try (RocksCursor cursor = store.openCursor(FAMILY, start.toArray(), end.toArray())) {
+            for (; entries.size() < maxCount && cursor.isValid(); cursor.next()) {
+                entries.put(Bytes.wrap(cursor.getKey()), Bytes.wrap(cursor.getValue()));
+            }
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
+        return entries;
+    }
+
+    /** Applies {@code changes} atomically and in order. They are durable after the next {@link #flush}. */
+    public void writeChanges(Iterable<IndexChange> changes) {
+        try (RocksBatch batch = store.createBatch()) {
+            for (IndexChange change : changes) {
+                Bytes value = change.value();
+                if (value == null) {
+                    batch.delete(FAMILY, change.key().toArray());
+                } else {
+                    batch.put(FAMILY, change.key().toArray(), value.toArray());
+                }
+            }
+            keyFilter.commitBatch(batch, changes);
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
+    }
+
+    public void flush() {
+        try {
+            store.flush();
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
+    }
+
+    public void createCheckpoint(Path targetDirectory) {
+        store.createCheckpoint(targetDirectory);
+    }
+
+    /** Moves the checkpoint in {@code sourceDirectory} into use, or empties the index if it is null. */
+    public void replaceDatabase(@Nullable Path sourceDirectory) throws IOException {
+        store.close();
+        deleteDatabase();
+        if (sourceDirectory != null) {
+            DurableFiles.movePath(sourceDirectory, databaseDirectory);
+        }
+        RocksStore opened = openStore();
+        keyFilter = new KeyFilter(opened, FAMILY, scanExecutor, MAX_FILTER_BYTES);
+        store = opened;
+        isCorrupted = false;
+    }
+
+    public long estimateRangeBytes(Bytes start, Bytes end) {
+        return store.estimateRangeBytes(FAMILY, start.toArray(), end.toArray());
+    }
+
+    public long getDiskBytes() {
+        return store.getDiskBytes();
+    }
+
+    /** Returns whether a checksum has failed. The index is emptied when it is next opened. */
+    public boolean isCorrupted() {
+        return isCorrupted;
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    /** Most lookups are for documents outside the stream's rules, so the memtable has a Bloom filter too. */
+    private static void configureFamily(ColumnFamilyOptions options) {
+        options.setMemtablePrefixBloomSizeRatio(0.01).setMemtableWholeKeyFiltering(true);
+        // With fewer runs, the large ones of a snapshot leave no room for small ones, and each flush rewrites all
+        // updates.
+        RocksFamily.useUniversalCompaction(options, 12, 100, 50);
+    }
+
+    private RocksStore openIntactStore() throws IOException {
+        if (!Files.exists(databaseDirectory.resolve(CORRUPTION_MARKER))) {
+            try {
+                return openStore();
+            } catch (ServiceException e) {
+                if (!ServiceException.hasCode(e, RocksError.DATABASE_CORRUPTED)) {
+                    throw e;
+                }
+            }
+        }
+        LOG.warn("{}: The index in directory={} is rebuilt.", ReplicatorError.DOCUMENT_INDEX_CORRUPTED, directory);
+        deleteDatabase();
+        return openStore();
+    }
+
+    private RocksStore openStore() {
+        return RocksStore.open(resources, databaseDirectory, List.of(FAMILY));
+    }
+
+    private void deleteDatabase() throws IOException {
+        DurableFiles.deleteDirectory(databaseDirectory, directory.resolve("obsolete"));
+    }
+
+    private ServiceException recordCorruption(ServiceException failure) {
+        if (ServiceException.hasCode(failure, RocksError.DATABASE_CORRUPTED)) {
+            try {
+                Files.writeString(databaseDirectory.resolve(CORRUPTION_MARKER), failure.getMessage());
+                isCorrupted = true;
+            } catch (IOException e) {
+                failure.addSuppressed(e);
+            }
+        }
+        return failure;
+    }
+}

@@ -1,0 +1,381 @@
+package io.sentinelsync.replicator.leader;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.EvictingQueue;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.ConfirmationStage;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.core.trace.TracePoint;
+import io.sentinelsync.ingest.protocol.CursorRouter;
+import io.sentinelsync.ingest.spool.ResumePoint;
+import io.sentinelsync.raft.RaftError;
+import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ResumePosition;
+import io.sentinelsync.replicator.log.StreamStateMachine;
+import io.sentinelsync.replicator.protocol.ChunkComparison;
+import io.sentinelsync.replicator.protocol.ChunkDigest;
+import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.protocol.KeyProbe;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.replicator.protocol.StreamEffects;
+import io.sentinelsync.replicator.protocol.StreamEvent;
+import io.sentinelsync.replicator.protocol.StreamHealth;
+import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.replicator.scan.ScanClient;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.stream.ObservedRequest;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link StreamProtocol} for one term and performs its effects. This object's monitor serializes the calls, which
+ * come from the fetch thread and from the stream's executor, never from an I/O thread.
+ */
+public final class StreamLeader implements StreamEffects, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StreamLeader.class);
+    private static final int TIMERS_PER_POSITION_REPORT = 10;
+
+    /** One input of the protocol. */
+    public interface ProtocolCall {
+        void applyTo(StreamProtocol protocol, long nowNanos);
+    }
+
+    private final ReplicatorContext context;
+    private final StreamId streamId;
+    private final String ruleSet;
+    private final StreamSource source;
+    private final CursorRouter router;
+    private final ScanClient scans;
+    private final ReplicatedLog log;
+    private final StreamStateMachine stateMachine;
+    private final ScheduledExecutorService executor;
+    private final StreamProtocol protocol;
+    private final Timer evaluationTimer;
+    private final Timer raftTimer;
+    private final TraceLog trace;
+
+    /** The requests that were fetched since the last entry that answered any, for the trace only. */
+    private final Queue<ObservedRequest> fetchedRequests = EvictingQueue.create(1024);
+
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private @Nullable ChangeFetcher fetcher;
+    private long lastFetchNanos;
+    private long timerCount;
+    private boolean hasLoggedFailure;
+    private volatile StreamHealth health = StreamHealth.INITIAL;
+
+    /** Must be called on {@code executor}, which has one thread; the leader starts with its next task. */
+    public StreamLeader(
+            ReplicatorContext context,
+            StreamRecord stream,
+            StreamSource source,
+            ReplicatedLog log,
+            StreamStateMachine stateMachine,
+            IndexReader index,
+            ScheduledExecutorService executor) {
+        this.context = context;
+        this.source = source;
+        this.log = log;
+        this.stateMachine = stateMachine;
+        this.executor = executor;
+        router = source.createRouter();
+        scans = new ScanClient(stream.id(), context.scans());
+        streamId = stream.id();
+        ruleSet = stream.ruleSet();
+        MeterRegistry registry = context.cluster().getMeterRegistry();
+        evaluationTimer = ConfirmationStage.EVALUATION.registerTimer(registry);
+        trace = context.cluster().getTraceLog();
+        raftTimer = ConfirmationStage.RAFT.registerTimer(registry);
+        var random = new SplittableRandom(new SecureRandom().nextLong());
+        protocol = new StreamProtocol(
+                streamId,
+                stream.ruleSet(),
+                context.settings(),
+                updateShare(),
+                stateMachine.getState(),
+                index,
+                random,
+                this,
+                System.nanoTime());
+        Future<?> timer = PeriodicTasks.scheduleTask(
+                executor,
+                () -> callProtocol((unused, nowNanos) -> handleTimer(nowNanos)),
+                0,
+                StreamProtocol.TIMER_PERIOD.toNanos(),
+                NANOSECONDS);
+        termination.whenComplete((unused, failure) -> timer.cancel(false));
+    }
+
+    /** Completes when the leader has stopped: normally after {@link #close}, otherwise with the failure. */
+    public CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    /** Returns the health as of the last timer period. */
+    public StreamHealth getHealth() {
+        return health;
+    }
+
+    /** Returns whether the stream reads the spools, not a cursor of its own. */
+    public boolean usesSpools() {
+        return router.usesSpools();
+    }
+
+    /** Makes {@code call} unless the leader has stopped. An exception stops it, because its state is then unknown. */
+    public synchronized void callProtocol(ProtocolCall call) {
+        if (termination.isDone()) {
+            return;
+        }
+        try {
+            call.applyTo(protocol, System.nanoTime());
+        } catch (RuntimeException | Error e) {
+            stopLeader(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopLeader(null);
+    }
+
+    @Override
+    public void openCursor(long cursorId, @Nullable ResumePoint start) {
+        fetcher = new ChangeFetcher(cursorId, start, router, source, context.resources(), this, executor);
+        reportOutcome(
+                CompletableFuture.runAsync(fetcher, context.resources().getBlockingPool()),
+                (unused, nowNanos) -> {},
+                (failure, nowNanos) -> protocol.onCursorFailed(cursorId, failure, nowNanos));
+    }
+
+    @Override
+    public @Nullable ServiceException rejectCursor(@Nullable SentinelId position, ServiceException cause) {
+        return router.rejectCursor(position, cause);
+    }
+
+    @Override
+    public synchronized void closeCursor() {
+        if (fetcher != null) {
+            fetcher.stop();
+            fetcher = null;
+            notifyAll();
+        }
+    }
+
+    @Override
+    public void requestBarrier(long nonce) {
+        context.sentinel().requestBarrier(streamId, nonce);
+    }
+
+    @Override
+    public void reportDamage(long epoch, String reason) {
+        context.sentinel().reportDamage(epoch, reason);
+    }
+
+    @Override
+    public void pollCollections(long pollId, Set<String> knownNames) {
+        reportOutcome(
+                CompletableFuture.supplyAsync(
+                        () -> source.pollCollections(knownNames, scans),
+                        context.resources().getBlockingPool()),
+                (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
+                (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
+    }
+
+    @Override
+    public void probeKeys(KeyProbe probe) {
+        reportOutcome(
+                CompletableFuture.supplyAsync(
+                        () -> probe.compareKeys(context.source()::findMissingKeys),
+                        context.resources().getBlockingPool()),
+                (result, nowNanos) -> protocol.onProbeCompleted(result),
+                (failure, nowNanos) -> protocol.onProbeFailed(failure));
+    }
+
+    @Override
+    public void readChunk(long scanId, ChunkRequest request) {
+        reportOutcome(
+                scans.readChunk(request),
+                (digest, nowNanos) -> protocol.onChunkRead(scanId, digest.orElse(null), nowNanos),
+                (failure, nowNanos) -> protocol.onChunkFailed(scanId, failure, nowNanos));
+    }
+
+    @Override
+    public void compareChunk(long scanId, ChunkComparison comparison) {
+        reportOutcome(
+                scans.compareChunk(comparison),
+                (page, nowNanos) -> protocol.onChunkCompared(scanId, page, nowNanos),
+                (failure, nowNanos) -> protocol.onChunkFailed(scanId, failure, nowNanos));
+    }
+
+    @Override
+    public void releaseChunk(ChunkDigest digest) {
+        scans.releaseChunk(digest);
+    }
+
+    @Override
+    public void avoidWorker(NodeId worker) {
+        scans.avoidWorker(worker);
+    }
+
+    @Override
+    public boolean hasFeatureLevel2() {
+        return context.scans().sharesScans();
+    }
+
+    @Override
+    public void appendEntry(Bytes entry, boolean answersRequests) {
+        long appendedAtNanos = System.nanoTime();
+        CompletableFuture<Bytes> result = log.append(entry);
+        if (answersRequests) {
+            fetchedRequests.forEach(request ->
+                    trace.recordEvent(TracePoint.APPENDED, request.nonce(), request.checkpointId(), appendedAtNanos));
+            fetchedRequests.clear();
+            evaluationTimer.record(appendedAtNanos - lastFetchNanos, NANOSECONDS);
+            result.thenRun(() -> raftTimer.record(System.nanoTime() - appendedAtNanos, NANOSECONDS));
+        }
+        reportOutcome(result, this::handleAppendResult, (failure, nowNanos) -> stopLeader(failure));
+    }
+
+    @Override
+    public void scheduleTimer(long deadlineNanos) {
+        executor.schedule(() -> callProtocol(StreamProtocol::onTimer), deadlineNanos - System.nanoTime(), NANOSECONDS);
+    }
+
+    @Override
+    public void recordEvent(Reason event) {
+        context.recordEvent(streamId, event);
+    }
+
+    @Override
+    public void confirmRecovery() {
+        log.markRecoveryVerified();
+    }
+
+    IndexOverlay.Prefetch openPrefetch() {
+        return protocol.openPrefetch();
+    }
+
+    synchronized void deliverEvents(
+            long cursorId, List<StreamEvent> events, IndexOverlay.Prefetch prefetch, long fetchedAtNanos) {
+        lastFetchNanos = fetchedAtNanos;
+        for (StreamEvent event : events) {
+            if (event instanceof StreamEvent.Sentinel sentinel && sentinel.content() instanceof SentinelDocument bump) {
+                recordDeliveries(bump, fetchedAtNanos);
+            }
+        }
+        callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, prefetch, nowNanos));
+    }
+
+    synchronized void awaitAppendCapacity(ChangeFetcher caller) throws InterruptedException {
+        while (!caller.isStopped() && !protocol.hasAppendCapacity()) {
+            wait();
+        }
+    }
+
+    private void recordDeliveries(SentinelDocument bump, long fetchedAtNanos) {
+        for (Stamp.Barrier barrier : bump.barriers()) {
+            if (barrier.streamId().equals(streamId)) {
+                context.sentinel().recordDelivery(barrier, fetchedAtNanos);
+            }
+        }
+        for (Stamp.CheckpointRequest request : bump.requests()) {
+            if (request.ruleSet().equals(ruleSet)) {
+                context.sentinel().recordDelivery(request, fetchedAtNanos);
+                // The stream has yet to validate the counter.
+                long checkpointId =
+                        CheckpointIds.fromCounter(Math.min(bump.getCheckpointCounter(), CheckpointIds.MAX_COUNTER));
+                fetchedRequests.add(new ObservedRequest(request.userKey(), request.nonce(), checkpointId));
+                trace.recordEvent(TracePoint.FETCHED, request.nonce(), checkpointId, fetchedAtNanos);
+            }
+        }
+    }
+
+    private synchronized void handleTimer(long nowNanos) {
+        protocol.setLimits(updateShare());
+        protocol.onTimer(nowNanos);
+        health = protocol.getHealth(nowNanos);
+        if (timerCount++ % TIMERS_PER_POSITION_REPORT == 0) {
+            ResumePosition committed = stateMachine.getState().progress().position();
+            router.reportPosition(committed == null || protocol.isRetired() ? null : committed.sentinel());
+        }
+        // A pause for storage ends without a commit, so the fetch thread must check its capacity again.
+        notifyAll();
+    }
+
+    private synchronized void handleAppendResult(Bytes result, long nowNanos) {
+        if (!result.equals(StreamStateMachine.ACCEPTED)) {
+            throw new ServiceException(
+                    RaftError.NOT_LEADER, "The entry was rejected because another entry preceded it.");
+        }
+        protocol.onEntryCommitted(nowNanos);
+        notifyAll();
+    }
+
+    private <T> void reportOutcome(
+            CompletableFuture<T> future, ObjLongConsumer<T> onSuccess, ObjLongConsumer<Throwable> onFailure) {
+        future.whenCompleteAsync(
+                (value, failure) -> callProtocol((unused, nowNanos) -> {
+                    if (failure == null) {
+                        onSuccess.accept(value, nowNanos);
+                    } else if (ServiceException.unwrapFailure(failure) instanceof Error error) {
+                        throw error;
+                    } else {
+                        logUnexpectedFailure(failure);
+                        onFailure.accept(ServiceException.unwrapFailure(failure), nowNanos);
+                    }
+                }),
+                executor);
+    }
+
+    /** Status shows the message of a failure that lasts; one without a code also needs its stack trace, once. */
+    private void logUnexpectedFailure(Throwable failure) {
+        if (!hasLoggedFailure && !(ServiceException.unwrapFailure(failure) instanceof ServiceException)) {
+            hasLoggedFailure = true;
+            LOG.error(
+                    "{}: A read for streamId={} failed and is repeated.", CoreError.INTERNAL_ERROR, streamId, failure);
+        }
+    }
+
+    private ResourceLimits updateShare() {
+        return context.resources()
+                .updateShare(streamId, stateMachine.getState().head().hasIncompleteSnapshot());
+    }
+
+    private synchronized void stopLeader(@Nullable Throwable failure) {
+        if (termination.isDone()) {
+            return;
+        }
+        closeCursor();
+        context.resources().releaseShare(streamId);
+        if (failure == null) {
+            termination.complete(null);
+        } else {
+            termination.completeExceptionally(failure);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.sentinelsync.replicator.log;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.stream.StreamState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream's state after a log entry. With the document index, it is all that a new leader needs.
+ *
+ * @param highestCounter the checkpoint counter of the last accepted sentinel event, kept when the position is lost
+ * @param position null from the start of a snapshot until its cursor has delivered two sentinel events
+ */
+public record StreamProgress(
+        StreamState state,
+        long lastOpId,
+        long checkpointId,
+        long highestCounter,
+        long resnapshotCount,
+        long changeCount,
+        long operationCount,
+        long rejectedDocumentCount,
+        @Nullable ResumePosition position) {
+
+    public static final StreamProgress INITIAL =
+            new StreamProgress(StreamState.SNAPSHOTTING, 0, 0, 0, 0, 0, 0, 0, null);
+
+    void writeTo(BinaryWriter writer) {
+        state.writeTo(writer);
+        writer.writeVarLong(lastOpId)
+                .writeVarLong(checkpointId)
+                .writeVarLong(highestCounter)
+                .writeVarLong(resnapshotCount)
+                .writeVarLong(changeCount)
+                .writeVarLong(operationCount)
+                .writeVarLong(rejectedDocumentCount)
+                .writeBoolean(position != null);
+        if (position != null) {
+            position.writeTo(writer);
+        }
+    }
+
+    static StreamProgress readFrom(BinaryReader reader) {
+        return new StreamProgress(
+                StreamState.readFrom(reader),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readBoolean() ? ResumePosition.readFrom(reader) : null);
+    }
+}

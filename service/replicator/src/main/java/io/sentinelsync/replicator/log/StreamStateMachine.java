@@ -1,0 +1,193 @@
+package io.sentinelsync.replicator.log;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Iterables;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.raft.LogStateMachine;
+import io.sentinelsync.replicator.index.IndexChange;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.RocksIndex;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.StreamHead;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a stream's committed entries to the document index, on every member, and hands them to the feeds. */
+public final class StreamStateMachine implements LogStateMachine, AutoCloseable {
+    /** The result of an append whose entry followed the last accepted one. Any other result is a rejection. */
+    public static final Bytes ACCEPTED = Bytes.wrap(new byte[] {1});
+
+    /** These bound the replay after a restart. More frequent flushes would create small files to compact. */
+    private static final long MAX_UNFLUSHED_BYTES = 256 << 20;
+
+    private static final long MAX_UNFLUSHED_NANOS = SECONDS.toNanos(30);
+
+    /** The member around the state machine. No method may block. */
+    public interface Owner {
+        void publishEntry(FeedEntry entry);
+
+        void resetHead(StreamHead head);
+
+        List<LogRetention.LogReader> listLogReaders();
+
+        boolean canLead();
+
+        boolean hasDiskSpace();
+
+        long getLogShareBytes();
+
+        void onLeadershipChanged(boolean isLeader);
+    }
+
+    private final RocksIndex index;
+    private final long maxLogBytes;
+    private final Executor flushExecutor;
+    private final Owner owner;
+    private final FeedHead feedHead;
+    private volatile AppliedState state;
+    private volatile LogRetention retention;
+    private long flushedIndex;
+    private CompletableFuture<Long> lastFlush;
+    private long lastFlushNanos = System.nanoTime();
+    private long unflushedBytes;
+
+    /** Takes ownership of {@code index}. */
+    public StreamStateMachine(RocksIndex index, long maxLogBytes, Executor flushExecutor, Owner owner) {
+        this.index = index;
+        this.maxLogBytes = maxLogBytes;
+        this.flushExecutor = flushExecutor;
+        this.owner = owner;
+        feedHead = new FeedHead(owner);
+        loadState();
+    }
+
+    /** Returns the head of the last accepted entry, which the index may not include yet. */
+    public StreamHead getFeedHead() {
+        return feedHead.getHead();
+    }
+
+    /** Returns a state that the index includes. */
+    public AppliedState getState() {
+        return state;
+    }
+
+    public LogRetention getRetention() {
+        return retention;
+    }
+
+    @Override
+    public long getDurableIndex() {
+        return flushedIndex;
+    }
+
+    @Override
+    public Bytes apply(long logIndex, Bytes encoded) {
+        // Feeds do not read the index, so a confirmation does not wait for its write.
+        FeedHead.AcceptedEntry accepted = feedHead.publishApplied(logIndex, encoded, state.head());
+        if (accepted == null) {
+            return Bytes.EMPTY;
+        }
+        AppliedState next = accepted.state();
+        List<IndexChange> stateChanges = retention.recordEntry(logIndex, encoded.length())
+                ? List.of(next.toIndexChange(), retention.toIndexChange())
+                : List.of(next.toIndexChange());
+        index.writeChanges(Iterables.concat(accepted.entry().indexChanges(), stateChanges));
+        unflushedBytes += encoded.length();
+        state = next;
+        return ACCEPTED;
+    }
+
+    @Override
+    public void onEntryCommitted(long logIndex, Bytes encoded) {
+        feedHead.publishCommitted(logIndex, encoded);
+    }
+
+    @Override
+    public long flush() {
+        if (lastFlush.isDone()) {
+            flushedIndex = lastFlush.join();
+            long appliedIndex = state.head().position().index();
+            boolean isDue = unflushedBytes >= Math.min(MAX_UNFLUSHED_BYTES, maxLogBytes / 8)
+                    || System.nanoTime() - lastFlushNanos >= MAX_UNFLUSHED_NANOS;
+            if (isDue && appliedIndex > flushedIndex) {
+                unflushedBytes = 0;
+                lastFlushNanos = System.nanoTime();
+                lastFlush =
+                        CompletableFuture.runAsync(index::flush, flushExecutor).thenApply(unused -> appliedIndex);
+            }
+        }
+        return Math.min(flushedIndex, retention.selectPurgeIndex(owner.listLogReaders(), getLogShareBytes()));
+    }
+
+    @Override
+    public long writeSnapshot(Path directory) {
+        index.createCheckpoint(directory);
+        return state.head().position().index();
+    }
+
+    @Override
+    public void installSnapshot(Path directory) throws IOException {
+        replaceState(directory);
+    }
+
+    @Override
+    public void reset() throws IOException {
+        replaceState(null);
+    }
+
+    @Override
+    public boolean hasDiskSpace() {
+        return owner.hasDiskSpace();
+    }
+
+    @Override
+    public long getLogShareBytes() {
+        return owner.getLogShareBytes();
+    }
+
+    @Override
+    public boolean canLead() {
+        return owner.canLead();
+    }
+
+    @Override
+    public boolean isBulkLoading() {
+        return getFeedHead().hasIncompleteSnapshot();
+    }
+
+    @Override
+    public void onLeaderReady() {
+        owner.onLeadershipChanged(true);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        owner.onLeadershipChanged(false);
+    }
+
+    /** Requires that the log is closed. Unflushed entries are replayed at the next start. */
+    @Override
+    public void close() {
+        index.close();
+    }
+
+    private void replaceState(@Nullable Path directory) throws IOException {
+        index.replaceDatabase(directory);
+        loadState();
+        owner.resetHead(state.head());
+    }
+
+    private void loadState() {
+        state = AppliedState.readFrom(index);
+        feedHead.setHead(state.head());
+        retention = new LogRetention(maxLogBytes, index.readValue(IndexKeys.LOG_OFFSETS));
+        flushedIndex = state.head().position().index();
+        lastFlush = CompletableFuture.completedFuture(flushedIndex);
+        unflushedBytes = 0;
+    }
+}

@@ -1,0 +1,142 @@
+package io.sentinelsync.replicator.protocol;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.base.Ascii;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.index.Row;
+import io.sentinelsync.rules.BucketRow;
+import io.sentinelsync.rules.RulesError;
+import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.SentinelClassifier;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelVerdict;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.stream.RowKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns events and chunks into the protocol's input. Thread-safe. No result references a reply of the source. */
+public final class DocumentEvaluator {
+    /** Reserves capacity for a full batch of other documents in the same log entry. */
+    private static final long MAX_LOGGED_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - 2L * ResourceLimits.MAX_ENTRY_BYTES;
+
+    /** Feeds repeat a row for each of its buckets, and must fit in one RPC message. */
+    private static final long MAX_EXPANDED_BYTES = 128 << 20;
+
+    private static final int MAX_CAUSE_LENGTH = 500;
+    private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+    /** The part of the sync rules that the replicator uses; see {@link SyncRules#evaluateDocument}. */
+    public interface RowRules {
+        List<BucketRow> evaluateDocument(String collection, Bytes bson);
+    }
+
+    private final RowRules rules;
+    private final Supplier<SentinelEpoch> localEpoch;
+    private final Supplier<SentinelEpoch> latestEpoch;
+
+    /** {@code localEpoch} can be stale; {@code latestEpoch} is linearizable and is called only when that matters. */
+    public DocumentEvaluator(RowRules rules, Supplier<SentinelEpoch> localEpoch, Supplier<SentinelEpoch> latestEpoch) {
+        this.rules = rules;
+        this.localEpoch = localEpoch;
+        this.latestEpoch = latestEpoch;
+    }
+
+    public List<StreamEvent> evaluateEvents(List<ChangeEvent> events) {
+        List<StreamEvent> evaluated = new ArrayList<>(events.size());
+        for (ChangeEvent event : events) {
+            if (event instanceof ChangeEvent.DocumentChange change) {
+                evaluated.add(evaluateDocument(change.collection(), change.key(), change.document()));
+            } else if (event instanceof ChangeEvent.SentinelChange change) {
+                evaluated.add(parseSentinel(change));
+            } else if (event instanceof ChangeEvent.Discontinuity discontinuity) {
+                evaluated.add(new StreamEvent.Discontinuity(
+                        discontinuity.reason(), discontinuity.endsCursor() ? List.of() : discontinuity.collections()));
+            } else {
+                evaluated.add(new StreamEvent.Reopened());
+            }
+        }
+        return evaluated;
+    }
+
+    static long combineHashes(long first, long second) {
+        return HASHER.hashLongLongToLong(first, second);
+    }
+
+    private StreamEvent.Sentinel parseSentinel(ChangeEvent.SentinelChange change) {
+        ParsedSentinel content = SentinelDocument.parse(change.document());
+        SentinelEpoch known = localEpoch.get();
+        boolean isAhead =
+                SentinelClassifier.classifyEvent(null, content, known) instanceof SentinelVerdict.AheadOfMetadata;
+        return new StreamEvent.Sentinel(change.token(), content, isAhead ? latestEpoch.get() : known);
+    }
+
+    /** A null {@code bson} is a deletion. */
+    public EvaluatedDocument evaluateDocument(String collection, DocumentKey key, @Nullable Bytes bson) {
+        Bytes indexKey = IndexKeys.encodeDocumentKey(collection, key);
+        long keyHash = indexKey.computeHash();
+        if (bson == null) {
+            return new EvaluatedDocument(collection, indexKey, List.of(), null, keyHash);
+        }
+        try {
+            List<BucketRow> bucketRows = rules.evaluateDocument(collection, bson);
+            if (bucketRows.isEmpty()) {
+                // Equals a deletion, as which a reopened cursor may report the same write.
+                return new EvaluatedDocument(collection, indexKey, List.of(), null, keyHash);
+            }
+            List<Row> rows = encodeRows(bucketRows, Long.toUnsignedString(keyHash, 32));
+            long contentHash = combineHashes(keyHash, bson.computeHash());
+            return new EvaluatedDocument(collection, indexKey, rows, IndexRecords.encodeRows(rows), contentHash);
+        } catch (ServiceException e) {
+            if (!ServiceException.hasCode(e, RulesError.DOCUMENT_REJECTED)) {
+                throw e;
+            }
+            Bytes rejection = IndexRecords.encodeRejection(Ascii.truncate(e.getMessage(), MAX_CAUSE_LENGTH, "..."));
+            long contentHash = combineHashes(keyHash, bson.computeHash());
+            return new EvaluatedDocument(collection, indexKey, List.of(), rejection, contentHash);
+        }
+    }
+
+    /** All buckets of one row share its data instance, so that the row is encoded and hashed once. */
+    @SuppressWarnings("ReferenceEquality")
+    private static List<Row> encodeRows(List<BucketRow> bucketRows, String subkey) {
+        List<Row> rows = new ArrayList<>(bucketRows.size());
+        BucketRow previous = null;
+        Bytes rowKey = Bytes.EMPTY;
+        long hash = 0;
+        long loggedBytes = 0;
+        long expandedBytes = 0;
+        for (BucketRow row : bucketRows) {
+            if (previous == null
+                    || row.data() != previous.data()
+                    || !row.id().equals(previous.id())
+                    || !row.table().equals(previous.table())) {
+                rowKey = new RowKey(row.table(), row.id(), subkey).encode();
+                hash = combineHashes(rowKey.computeHash(), row.data().computeHash());
+                loggedBytes += row.data().length();
+            }
+            // A location is logged in the operation and in the index record, and later in a REMOVE that shares an entry
+            // with the document's next version. The weight keeps that entry within the limit too.
+            loggedBytes += 16 * (24 + 2L * row.bucket().length() + rowKey.length());
+            expandedBytes += row.data().length();
+            rows.add(new Row(row.bucket(), rowKey, row.data(), hash));
+            previous = row;
+        }
+        if (loggedBytes > MAX_LOGGED_BYTES || expandedBytes > MAX_EXPANDED_BYTES) {
+            throw new ServiceException(
+                    RulesError.DOCUMENT_REJECTED,
+                    "The document's rowCount=%d rows are too large: loggedBytes=%d (limit %d), bytesInAllBuckets=%d (limit %d)."
+                            .formatted(rows.size(), loggedBytes, MAX_LOGGED_BYTES, expandedBytes, MAX_EXPANDED_BYTES));
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,256 @@
+package io.sentinelsync.replicator.protocol;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexChange;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.index.IndexRecords.RowLocation;
+import io.sentinelsync.replicator.index.Row;
+import io.sentinelsync.replicator.log.LogEntry;
+import io.sentinelsync.replicator.log.ResumePosition;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.StreamState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns documents and sentinel events, in source order, into operations, checkpoints and the next log entry. */
+final class Sequencer {
+    /** A request is repeated until it is answered, so those beyond the limit are only delayed. */
+    private static final int MAX_UNANSWERED_REQUESTS = 100_000;
+
+    private final String ruleSet;
+    private final IndexOverlay index;
+    private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
+    private List<ObservedRequest> answeredRequests = new ArrayList<>();
+    private List<Operation> operations = new ArrayList<>();
+    private long pendingBytes;
+    private StreamState state;
+    private long lastOpId;
+    private long documentOpId;
+    private long checkpointId;
+    private long loggedCheckpointId;
+    private boolean hasDataToPublish;
+    private long highestCounter;
+    private long resnapshotCount;
+    private long changeCount;
+    private long operationCount;
+    private long rejectedDocumentCount;
+
+    Sequencer(String ruleSet, StreamProgress logged, IndexOverlay index) {
+        this.ruleSet = ruleSet;
+        this.index = index;
+        state = logged.state();
+        lastOpId = logged.lastOpId();
+        checkpointId = logged.checkpointId();
+        loggedCheckpointId = logged.checkpointId();
+        highestCounter = logged.highestCounter();
+        resnapshotCount = logged.resnapshotCount();
+        changeCount = logged.changeCount();
+        operationCount = logged.operationCount();
+        rejectedDocumentCount = logged.rejectedDocumentCount();
+    }
+
+    /** Applies a source write: a PUT for each row of {@code document}, and a REMOVE for each row that it lost. */
+    void applyChange(EvaluatedDocument document) {
+        changeCount++;
+        documentOpId = getNextOpId();
+        Bytes current = document.indexRecord();
+        if (index.isKnownUnmoved(document.indexKey(), current)) {
+            document.rows().forEach(this::addPut);
+            addIndexChange(new IndexChange(document.indexKey(), current));
+            return;
+        }
+        Bytes previous = index.readValue(document.indexKey());
+        if (previous != null && (current == null || !IndexRecords.haveSameLocations(previous, current))) {
+            Map<RowLocation, Long> lostRows = IndexRecords.decodeRows(previous);
+            document.rows().forEach(row -> lostRows.remove(new RowLocation(row.bucket(), row.rowKey())));
+            lostRows.keySet().forEach(this::addRemove);
+        }
+        for (Row row : document.rows()) {
+            addPut(row);
+        }
+        replaceRecord(document.indexKey(), previous, current);
+    }
+
+    /** Applies a scan's result: only the rows that differ from the {@code previous} record become operations. */
+    void applyDifference(Bytes indexKey, @Nullable Bytes previous, @Nullable Bytes current, List<Row> rows) {
+        documentOpId = getNextOpId();
+        if (previous == null) {
+            rows.forEach(this::addPut);
+        } else {
+            Map<RowLocation, Long> lostRows = IndexRecords.decodeRows(previous);
+            for (Row row : rows) {
+                Long previousHash = lostRows.remove(new RowLocation(row.bucket(), row.rowKey()));
+                if (previousHash == null || previousHash != row.hash()) {
+                    addPut(row);
+                }
+            }
+            lostRows.keySet().forEach(this::addRemove);
+        }
+        replaceRecord(indexKey, previous, current);
+    }
+
+    /** Applies an accepted sentinel event. Requests are not kept during a snapshot, whose end reaches every tablet. */
+    void observeSentinel(SentinelDocument sentinel) {
+        checkState(
+                sentinel.getCheckpointCounter() > highestCounter,
+                "counter=%s does not exceed highestCounter=%s",
+                sentinel.getCheckpointCounter(),
+                highestCounter);
+        highestCounter = sentinel.getCheckpointCounter();
+        if (state != StreamState.STREAMING || unansweredRequests.size() >= MAX_UNANSWERED_REQUESTS) {
+            return;
+        }
+        for (Stamp.CheckpointRequest request : sentinel.requests()) {
+            if (request.ruleSet().equals(ruleSet)) {
+                unansweredRequests.add(
+                        new ObservedRequest(request.userKey(), request.nonce(), sentinel.getCheckpointId()));
+            }
+        }
+    }
+
+    /**
+     * Makes the sentinel event that was just observed a checkpoint, which also ends a snapshot (I4). Returns false if
+     * its ID does not cover every operation or is not above {@code floorCheckpointId}; a later event then does.
+     */
+    boolean createCheckpoint(long floorCheckpointId) {
+        long id = CheckpointIds.fromCounter(highestCounter);
+        if (id <= floorCheckpointId) {
+            // A tablet may already hold this ID from a retired stream, so an answer with it could be early.
+            unansweredRequests.clear();
+            return false;
+        }
+        if (lastOpId > id) {
+            return false;
+        }
+        checkpointId = id;
+        state = StreamState.STREAMING;
+        hasDataToPublish = lastOpId > loggedCheckpointId;
+        pendingBytes += 24L * unansweredRequests.size();
+        answeredRequests.addAll(unansweredRequests);
+        unansweredRequests.clear();
+        return true;
+    }
+
+    /** Stops publishing. A checkpoint that is not yet logged is withdrawn, because it may follow an unreported drop. */
+    void beginSnapshot() {
+        if (state == StreamState.STREAMING) {
+            state = StreamState.RESNAPSHOTTING;
+            resnapshotCount++;
+        }
+        checkpointId = loggedCheckpointId;
+        hasDataToPublish = false;
+        answeredRequests.clear();
+        unansweredRequests.clear();
+    }
+
+    void retireStream() {
+        state = StreamState.RETIRED;
+    }
+
+    void addIndexChange(IndexChange change) {
+        index.addChange(change);
+        pendingBytes += change.estimateSize();
+    }
+
+    /** Returns everything since the previous entry; {@code position} must be that of the last applied event. */
+    LogEntry finishEntry(long predecessorHash, @Nullable ResumePosition position) {
+        var progress = new StreamProgress(
+                state,
+                lastOpId,
+                checkpointId,
+                highestCounter,
+                resnapshotCount,
+                changeCount,
+                operationCount,
+                rejectedDocumentCount,
+                position);
+        var entry = new LogEntry(predecessorHash, progress, answeredRequests, operations, index.finishEntry());
+        answeredRequests = new ArrayList<>();
+        operations = new ArrayList<>();
+        pendingBytes = 0;
+        loggedCheckpointId = checkpointId;
+        hasDataToPublish = false;
+        return entry;
+    }
+
+    StreamState getState() {
+        return state;
+    }
+
+    long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    long getHighestCounter() {
+        return highestCounter;
+    }
+
+    long getLoggedCheckpointId() {
+        return loggedCheckpointId;
+    }
+
+    boolean hasAnsweredRequests() {
+        return !answeredRequests.isEmpty();
+    }
+
+    /** Returns whether the next entry's checkpoint covers operations that the logged checkpoint does not. */
+    boolean hasDataToPublish() {
+        return hasDataToPublish;
+    }
+
+    boolean hasDataAfterCheckpoint() {
+        return state == StreamState.STREAMING && lastOpId > checkpointId;
+    }
+
+    private void replaceRecord(Bytes indexKey, @Nullable Bytes previous, @Nullable Bytes current) {
+        if (Objects.equals(previous, current)) {
+            return;
+        }
+        addIndexChange(new IndexChange(indexKey, current));
+        boolean wasRejected = IndexRecords.isRejection(previous);
+        boolean isRejected = IndexRecords.isRejection(current);
+        if (wasRejected || isRejected) {
+            addIndexChange(new IndexChange(IndexKeys.toRejectionKey(indexKey), isRejected ? current : null));
+            rejectedDocumentCount += (isRejected ? 1 : 0) - (wasRejected ? 1 : 0);
+        }
+    }
+
+    private void addPut(Row row) {
+        addOperation(row.bucket(), Operation.Kind.PUT, row.hash(), row.rowKey(), row.data());
+    }
+
+    private void addRemove(RowLocation row) {
+        addOperation(row.bucket(), Operation.Kind.REMOVE, row.rowKey().computeHash(), row.rowKey(), Bytes.EMPTY);
+    }
+
+    /** The ID depends only on the source order, and exceeds every checkpoint ID so far (I5). */
+    private long getNextOpId() {
+        return Math.max(lastOpId, CheckpointIds.fromCounter(highestCounter)) + 1;
+    }
+
+    /**
+     * A bucket's checksum is a sum, which ignores order. Each operation's checksum therefore covers its position, so a
+     * client detects a restored history that has the same operations in another order. The position is the first ID of
+     * the document's operations, because a log entry stores a row once only if all its buckets share the checksum.
+     */
+    private void addOperation(String bucket, Operation.Kind kind, long hash, Bytes rowKey, Bytes data) {
+        lastOpId = getNextOpId();
+        int checksum = (int) DocumentEvaluator.combineHashes(hash, documentOpId);
+        var operation = new Operation(bucket, lastOpId, kind, checksum, rowKey, data);
+        operations.add(operation);
+        operationCount++;
+        pendingBytes += operation.estimateSize();
+    }
+}

@@ -1,0 +1,349 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.replicator.protocol.ChunkRequest.Priority;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.stream.StreamState;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the document index equal to the source while the stream keeps applying events. It scans every collection that it
+ * has no identity for, so a snapshot starts by clearing the identities of its scope.
+ *
+ * <p>A collection that appears while the stream is STREAMING is scanned too. If inserts created it, the scan finds no
+ * difference and tablets notice nothing. A difference means an unreported rename or drop, and causes a re-snapshot.
+ * The keys that {@link TruncationDetector} misses in the source are verified in the same way.
+ */
+final class SnapshotScanner {
+    /** A smaller re-snapshot would lose more by waiting for other streams than the source would gain. */
+    private static final long MIN_SHARED_DOCUMENT_COUNT = 20_000;
+
+    private static final long NO_BARRIER = Long.MAX_VALUE;
+
+    /** {@code isFinal} is true if no range was pending when the poll was requested. */
+    private record PendingPoll(long id, SentinelId lowWatermark, boolean isFinal) {}
+
+    private final Sequencer sequencer;
+    private final BarrierScheduler barriers;
+    private final StreamEffects effects;
+    private final long pollIntervalNanos;
+    private final CollectionCatalog catalog;
+    private final PollHealth pollHealth;
+    private final FailureStreak readFailures;
+    private final PendingRanges ranges = new PendingRanges();
+    private final ChunkScheduler chunks;
+    private final TruncationDetector truncations;
+    private Reason reason;
+    private long estimatedDocumentCount;
+    private long scannedDocumentCount;
+    private long scannedBytes;
+    private boolean isPlanChanged;
+    private long lastPollId;
+    private @Nullable PendingPoll pendingPoll;
+    private long nextPollNanos;
+    private long pollBarrierIndex;
+    private long completionBarrierIndex = NO_BARRIER;
+    private Set<String> replacedCollections = Set.of();
+
+    SnapshotScanner(
+            ReplicatorSettings settings,
+            IndexReader appliedIndex,
+            IndexOverlay index,
+            Sequencer sequencer,
+            BarrierScheduler barriers,
+            StreamEffects effects) {
+        this.sequencer = sequencer;
+        this.barriers = barriers;
+        this.effects = effects;
+        pollIntervalNanos = settings.collectionPollInterval().toNanos();
+        pollHealth = new PollHealth(settings.stallTimeout().toNanos());
+        readFailures = new FailureStreak(settings.stallTimeout().toNanos());
+        ScanPlan plan = ScanPlan.readFrom(appliedIndex);
+        catalog = new CollectionCatalog(plan.identities(), IndexKeys.listCollections(appliedIndex));
+        plan.ranges().forEach(ranges::addRange);
+        chunks = new ChunkScheduler(ranges, index, barriers, effects, readFailures);
+        truncations = new TruncationDetector(appliedIndex, index, sequencer, effects);
+        reason = plan.reason();
+        estimatedDocumentCount = plan.estimatedDocumentCount();
+        scannedDocumentCount = plan.scannedDocumentCount();
+        scannedBytes = plan.scannedBytes();
+    }
+
+    /** Discards all progress: a finished range is correct only while the stream has missed no event since its scan. */
+    void restartSnapshot(Reason newReason, long nowNanos) {
+        Set<String> scope = new TreeSet<>(catalog.getIdentities().keySet());
+        ranges.listRanges().forEach(range -> scope.add(range.collection()));
+        rescanCollections(scope, nowNanos);
+        discardReads(nowNanos);
+        readFailures.recordSuccess();
+        pollHealth.clearFailures();
+        setReason(newReason, true);
+    }
+
+    /** Makes the next poll plan a scan of each collection in {@code scope}, and returns whether any progress is lost. */
+    boolean rescanCollections(Collection<String> scope, long nowNanos) {
+        boolean hasLostProgress = catalog.clearIdentities(scope);
+        for (PendingRange range : removeRanges(scope)) {
+            catalog.markIndexed(range.collection());
+            hasLostProgress = true;
+        }
+        restartPoll(nowNanos);
+        isPlanChanged |= hasLostProgress;
+        replacedCollections = Set.of();
+        return hasLostProgress;
+    }
+
+    /** With {@code isNewSnapshot}, the progress counts start again from the ranges that remain. */
+    void setReason(Reason newReason, boolean isNewSnapshot) {
+        reason = newReason;
+        if (isNewSnapshot) {
+            estimatedDocumentCount = ranges.listRanges().stream()
+                    .mapToLong(PendingRange::estimatedDocumentCount)
+                    .sum();
+            scannedDocumentCount = 0;
+            scannedBytes = 0;
+        }
+        isPlanChanged = true;
+    }
+
+    /**
+     * Discards the reads that no barrier has confirmed. They can be ahead of the stream's position, and a restore from
+     * backup can undo what they saw while leaving that position valid.
+     */
+    void discardReads(long nowNanos) {
+        chunks.discardScans();
+        restartPoll(nowNanos);
+    }
+
+    /** Ignores the poll in progress, whose listing can precede the event that was just applied. */
+    private void restartPoll(long nowNanos) {
+        pendingPoll = null;
+        nextPollNanos = nowNanos;
+        completionBarrierIndex = NO_BARRIER;
+        pollBarrierIndex = barriers.requestBarrier();
+    }
+
+    void observeChange(EvaluatedDocument document) {
+        if (document.indexRecord() != null) {
+            catalog.markIndexed(document.collection());
+        }
+        chunks.observeChange(document);
+    }
+
+    void observeSentinel(SentinelId sentinel, long nowNanos) {
+        chunks.observeSentinel(sentinel, nowNanos);
+    }
+
+    void pollIfDue(SentinelId lastSentinel, long nowNanos) {
+        if (pendingPoll == null
+                && nowNanos - nextPollNanos >= 0
+                && pollHealth.isRetryDue(nowNanos)
+                && barriers.isObserved(pollBarrierIndex)) {
+            pendingPoll = new PendingPoll(++lastPollId, lastSentinel, ranges.getCount() == 0);
+            pollHealth.recordRequest(nowNanos);
+            effects.pollCollections(lastPollId, catalog.getIdentities().keySet());
+        }
+    }
+
+    void completePoll(long pollId, CollectionPoll poll, ResourceLimits limits, long nowNanos) {
+        PendingPoll request = takePoll(pollId);
+        boolean isSnapshotting = sequencer.getState() != StreamState.STREAMING;
+        if (request == null || !pollHealth.checkReply(poll, request.lowWatermark(), isSnapshotting, nowNanos)) {
+            return;
+        }
+        nextPollNanos = nowNanos + pollIntervalNanos;
+        replacedCollections = catalog.findReplacedCollections(poll);
+        if (!replacedCollections.isEmpty()) {
+            return;
+        }
+        List<PendingRange> added = catalog.applyPoll(poll);
+        if (!added.isEmpty()) {
+            addRanges(added);
+        } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
+            completionBarrierIndex = barriers.requestBarrier();
+        }
+        if (poll.hasSilentChanges() && isIdle()) {
+            truncations.startProbe(catalog.getIdentities().keySet(), limits);
+        }
+    }
+
+    void completeProbe(KeyProbe.Result result) {
+        boolean isAccepted = isIdle() && catalog.getIdentities().containsKey(result.collection());
+        truncations.completeProbe(result, isAccepted);
+        if (isAccepted && result.missingRange() != null) {
+            int channel = Math.floorMod(result.collection().hashCode(), ScanPlan.CHANNEL_COUNT);
+            addRanges(List.of(new PendingRange(result.collection(), result.missingRange(), 0, channel)));
+        }
+    }
+
+    void failProbe(Throwable failure) {
+        truncations.failProbe(failure);
+    }
+
+    void failPoll(long pollId, Throwable failure, long nowNanos) {
+        if (takePoll(pollId) != null) {
+            pollHealth.recordFailure(failure, nowNanos);
+        }
+    }
+
+    /** A lagging cursor delays barriers and so keeps chunks held, which throttles the reads. */
+    boolean canStartRead(long nowNanos) {
+        return barriers.isObserved(pollBarrierIndex) && chunks.canStartRead(nowNanos);
+    }
+
+    void startReads(SentinelId sentinel, ResourceLimits limits, boolean isUrgent) {
+        Priority urgency = estimatedDocumentCount < MIN_SHARED_DOCUMENT_COUNT ? Priority.IMMEDIATE : Priority.URGENT;
+        chunks.startReads(sentinel, limits, isUrgent ? urgency : Priority.BACKGROUND);
+    }
+
+    void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {
+        chunks.completeRead(scanId, digest, nowNanos);
+    }
+
+    void startComparisons(ResourceLimits limits) {
+        chunks.startComparisons(limits);
+    }
+
+    void completeComparison(long scanId, ChunkComparison.Page page) {
+        chunks.completeComparison(scanId, page);
+    }
+
+    void failScan(long scanId, Throwable failure, long nowNanos) {
+        chunks.failScan(scanId, failure, nowNanos);
+    }
+
+    /**
+     * Merges a part of a chunk whose barrier has arrived, and returns false if there is no such chunk.
+     *
+     * @param afterDocument may append an entry; a new leader then scans the part again and finds fewer differences
+     */
+    boolean mergePage(ResourceLimits limits, Runnable afterDocument, long nowNanos) {
+        ChunkScan scan = chunks.findMergeableScan();
+        if (scan == null) {
+            return false;
+        }
+        ChunkDigest digest = scan.getDigest();
+        boolean isVerification = sequencer.getState() == StreamState.STREAMING;
+        boolean isMerged = scan.mergeDifferences(ranges, limits.getEntryBytes(), difference -> {
+            if (!isVerification
+                    || !(IndexRecords.hasRows(difference.previous()) || IndexRecords.hasRows(difference.current()))) {
+                sequencer.applyDifference(
+                        difference.indexKey(), difference.previous(), difference.current(), difference.rows());
+                afterDocument.run();
+            } else if (replacedCollections.isEmpty()) {
+                replacedCollections = catalog.widenScope(Set.of(digest.range().collection()));
+            }
+        });
+        if (scan.hasDocuments()) {
+            catalog.markIndexed(digest.range().collection());
+        }
+        isPlanChanged = true;
+        if (isMerged) {
+            chunks.finishScan(scan);
+            scannedDocumentCount += digest.scannedCount();
+            scannedBytes += digest.sourceBytes();
+        }
+        if (ranges.getCount() == 0) {
+            // A drop during a scan looks like the end of a range, so a snapshot ends with another poll.
+            nextPollNanos = nowNanos;
+        }
+        return true;
+    }
+
+    /**
+     * Returns whether the sentinel event that was just applied may become a checkpoint. If the source reports no drops or
+     * renames, only polls and scans find them, so a stream whose polls or scans have stalled cannot vouch for its rows.
+     */
+    boolean allowsCheckpoint(long nowNanos) {
+        return sequencer.getState() == StreamState.STREAMING
+                ? !pollHealth.hasSilentChanges() || findStall(nowNanos) == null
+                : isComplete();
+    }
+
+    /** Returns whether the index equals the source at the stream's position. */
+    boolean isComplete() {
+        return barriers.isObserved(completionBarrierIndex);
+    }
+
+    /** Returns the collections that may have changed without events. The caller must rescan them before the next entry. */
+    Set<String> getReplacedCollections() {
+        return replacedCollections;
+    }
+
+    /** Adds the scan progress to the next entry, which holds the operations of the merged pages. */
+    void logPlan() {
+        if (isPlanChanged) {
+            isPlanChanged = false;
+            var plan = new ScanPlan(
+                    reason,
+                    catalog.getIdentities(),
+                    ranges.listRanges(),
+                    estimatedDocumentCount,
+                    scannedDocumentCount,
+                    scannedBytes);
+            sequencer.addIndexChange(plan.toIndexChange(effects.hasFeatureLevel2()));
+        }
+    }
+
+    Reason describeCompletion() {
+        return Reason.of(
+                ReplicatorError.SNAPSHOT_COMPLETED,
+                "The snapshot is complete and published: scannedDocumentCount=%d, scannedBytes=%d."
+                        .formatted(scannedDocumentCount, scannedBytes));
+    }
+
+    @Nullable
+    Reason findStall(long nowNanos) {
+        Reason stall = pollHealth.findStall(nowNanos);
+        return stall != null ? stall : readFailures.findStall(nowNanos);
+    }
+
+    private boolean isIdle() {
+        return sequencer.getState() == StreamState.STREAMING && ranges.getCount() == 0;
+    }
+
+    private List<PendingRange> removeRanges(Collection<String> collections) {
+        List<PendingRange> removed = ranges.removeCollections(collections);
+        chunks.withdrawCollections(collections);
+        removed.forEach(range -> estimatedDocumentCount -= range.estimatedDocumentCount());
+        if (ranges.getCount() == 0) {
+            readFailures.recordSuccess();
+        }
+        return removed;
+    }
+
+    private void addRanges(List<PendingRange> added) {
+        removeRanges(added.stream().map(PendingRange::collection).collect(Collectors.toSet()));
+        for (PendingRange range : added) {
+            ranges.addRange(range);
+            estimatedDocumentCount += range.estimatedDocumentCount();
+        }
+        isPlanChanged = true;
+        completionBarrierIndex = NO_BARRIER;
+        // Later low watermarks must follow this poll in the source's order. Otherwise a key that was written just
+        // before an unreported drop would count as touched and survive, and a lagging server could show a false drop.
+        pollBarrierIndex = barriers.requestBarrier();
+    }
+
+    private @Nullable PendingPoll takePoll(long pollId) {
+        PendingPoll poll = pendingPoll;
+        if (poll == null || poll.id() != pollId) {
+            return null;
+        }
+        pendingPoll = null;
+        return poll;
+    }
+}

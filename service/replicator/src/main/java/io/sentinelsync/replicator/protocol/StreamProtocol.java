@@ -1,0 +1,577 @@
+package io.sentinelsync.replicator.protocol;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.CursorSupervisor;
+import io.sentinelsync.ingest.spool.SpoolError;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelClassifier;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.StreamFence;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.stream.StreamState;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader of one stream for one term. Each method takes an input and the monotonic time, and asks {@link
+ * StreamEffects} for the I/O that follows. Time drives only pacing and retries (I2). Not thread-safe.
+ *
+ * <p>Logged transitions: SNAPSHOTTING or RESNAPSHOTTING to STREAMING, at the first sentinel event at which the scans are
+ * complete; STREAMING to RESNAPSHOTTING, when events may have been missed (I10); any state to RETIRED, on request.
+ */
+public final class StreamProtocol {
+    /** The period at which the caller invokes {@link #onTimer}. */
+    public static final Duration TIMER_PERIOD = Duration.ofMillis(100);
+
+    public static final Reason RETIREMENT =
+            Reason.of(ReplicatorError.STREAM_RETIRED, "The stream is sealed and publishes no more checkpoints.");
+
+    /** With this many entries uncommitted, only size creates another, so a slow log gets fewer and larger entries. */
+    private static final int MAX_PIPELINED_CHECKPOINTS = 3;
+
+    /** Storage lag is measured periodically, so this bounds how far a scan can exceed its limit before it pauses. */
+    private static final long MAX_SCAN_BYTES_PER_TIMER = 64 << 20;
+
+    private final StreamEffects effects;
+    private final long stallTimeoutNanos;
+    private final IndexOverlay index;
+    private final Sequencer sequencer;
+    private final LogWriter log;
+    private final PositionTracker position;
+    private final CursorSupervisor cursor;
+    private final SourceContact contact;
+    private final BarrierScheduler barriers;
+    private final FenceTracker fences;
+    private final CommitPacer pacer;
+    private final SnapshotScanner scanner;
+    private final SentinelValidator validator;
+    private ResourceLimits limits;
+    private long floorCheckpointId;
+    private long ruleSetCounter;
+    private boolean hasPublishedOwnBarrier;
+    private long logProgressNanos;
+    private @Nullable Reason suspension;
+    private boolean areScansPaused;
+    private boolean areChangesPaused;
+    private long appendedBytesSinceTimer;
+
+    /** {@code applied} and {@code appliedIndex} must include every entry of earlier leaders. */
+    public StreamProtocol(
+            StreamId streamId,
+            String ruleSet,
+            ReplicatorSettings settings,
+            ResourceLimits limits,
+            AppliedState applied,
+            IndexReader appliedIndex,
+            RandomGenerator random,
+            StreamEffects effects,
+            long nowNanos) {
+        this.effects = effects;
+        this.limits = limits;
+        stallTimeoutNanos = settings.stallTimeout().toNanos();
+        index = new IndexOverlay(appliedIndex, random.nextLong());
+        index.setCacheBytes(limits.cacheBytes());
+        sequencer = new Sequencer(ruleSet, applied.progress(), index);
+        log = new LogWriter(applied, sequencer, index, effects);
+        position = new PositionTracker(applied.progress().position(), nowNanos);
+        cursor = new CursorSupervisor(
+                cursorId -> effects.openCursor(cursorId, position.beginCursor()),
+                effects::closeCursor,
+                stallTimeoutNanos,
+                nowNanos);
+        contact = new SourceContact(stallTimeoutNanos, nowNanos);
+        barriers = new BarrierScheduler(streamId, random, effects);
+        fences = new FenceTracker(streamId, barriers);
+        pacer = new CommitPacer(settings, effects, nowNanos);
+        scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
+        validator = new SentinelValidator(effects);
+    }
+
+    /** Returns the event for a re-snapshot that starts because of {@code cause}. */
+    public static Reason describeResnapshot(Reason cause) {
+        return new Reason(
+                cause.code(),
+                cause.message() + " The stream re-snapshots; clients keep the last checkpoint until it completes.");
+    }
+
+    public void onTimer(long nowNanos) {
+        pacer.markTimerFired();
+        appendedBytesSinceTimer = 0;
+        advanceState(nowNanos);
+    }
+
+    public void onCursorOpened(long cursorId, long nowNanos) {
+        if (cursor.isCurrent(cursorId)) {
+            cursor.markOpen(nowNanos);
+            scanner.discardReads(nowNanos);
+            barriers.issueBarrier(getHighestKnownCounter(), nowNanos);
+        }
+    }
+
+    /** Reports that the source skipped writes which the stream does not read, so the cursor is not silent. */
+    public void onCursorAdvanced(long cursorId, long nowNanos) {
+        if (cursor.isCurrent(cursorId)) {
+            cursor.markActive(nowNanos);
+        }
+    }
+
+    /** Unlike the other methods, this one is thread-safe. */
+    public IndexOverlay.Prefetch openPrefetch() {
+        return index.openPrefetch();
+    }
+
+    /** Handles {@code events}, for whose documents {@code prefetch} has read the index. */
+    public void onEvents(long cursorId, List<StreamEvent> events, IndexOverlay.Prefetch prefetch, long nowNanos) {
+        index.setPrefetch(prefetch);
+        for (StreamEvent event : events) {
+            if (!cursor.isCurrent(cursorId)) {
+                break;
+            }
+            cursor.markActive(nowNanos);
+            if (event instanceof EvaluatedDocument document) {
+                handleDocument(document, nowNanos);
+            } else if (event instanceof StreamEvent.Sentinel sentinel) {
+                handleSentinel(sentinel, nowNanos);
+            } else if (event instanceof StreamEvent.Discontinuity discontinuity) {
+                handleDiscontinuity(discontinuity, nowNanos);
+            } else {
+                scanner.discardReads(nowNanos);
+            }
+        }
+        index.setPrefetch(null);
+        advanceState(nowNanos);
+    }
+
+    public void onCursorFailed(long cursorId, Throwable failure, long nowNanos) {
+        if (!cursor.isCurrent(cursorId)) {
+            return;
+        }
+        if (ServiceException.hasCode(failure, SpoolError.CURSOR_REROUTED)) {
+            cursor.closeCursor(nowNanos);
+        } else if (SourceException.hasKind(failure, SourceException.Kind.POSITION_LOST)) {
+            rejectCursor((SourceException) failure, nowNanos);
+        } else {
+            recordCursorFailure(failure, nowNanos);
+        }
+        advanceState(nowNanos);
+    }
+
+    public void onPollCompleted(long pollId, CollectionPoll poll, long nowNanos) {
+        scanner.completePoll(pollId, poll, limits, nowNanos);
+        advanceState(nowNanos);
+    }
+
+    public void onPollFailed(long pollId, Throwable failure, long nowNanos) {
+        scanner.failPoll(pollId, failure, nowNanos);
+        if (ServiceException.hasCode(failure, SourceError.SOURCE_SHARDED)
+                || ServiceException.hasCode(failure, SourceError.SOURCE_SHARD_COUNT_UNKNOWN)) {
+            // The open cursor no longer orders writes before the sentinel, so its checkpoints could be early.
+            recordCursorFailure(failure, nowNanos);
+        }
+    }
+
+    public void onProbeCompleted(KeyProbe.Result result) {
+        scanner.completeProbe(result);
+    }
+
+    public void onProbeFailed(Throwable failure) {
+        scanner.failProbe(failure);
+    }
+
+    /** {@code digest} is null if the worker has read nothing for the request. */
+    public void onChunkRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {
+        scanner.completeRead(scanId, digest, nowNanos);
+        advanceState(nowNanos);
+    }
+
+    public void onChunkCompared(long scanId, ChunkComparison.Page page, long nowNanos) {
+        scanner.completeComparison(scanId, page);
+        advanceState(nowNanos);
+    }
+
+    /** Reports the failure of a read or a comparison. */
+    public void onChunkFailed(long scanId, Throwable failure, long nowNanos) {
+        scanner.failScan(scanId, failure, nowNanos);
+    }
+
+    /** Reports that the oldest uncommitted entry was accepted and is part of the applied index. */
+    public void onEntryCommitted(long nowNanos) {
+        log.markOldestCommitted();
+        logProgressNanos = nowNanos;
+        advanceState(nowNanos);
+    }
+
+    /** Starts a re-snapshot, or restarts the incomplete snapshot, and runs {@code onCommitted} once that is logged. */
+    public void requestResnapshot(Runnable onCommitted, long nowNanos) {
+        checkState(!isRetired(), "A retired stream cannot re-snapshot.");
+        log.addCommitAction(onCommitted);
+        restartSnapshot(
+                Reason.of(ReplicatorError.RESNAPSHOT_REQUESTED, "An operator requested a re-snapshot."), nowNanos);
+        advanceState(nowNanos);
+    }
+
+    /** Appends the last entry of the log and stops reading the source. */
+    public void sealStream(long nowNanos) {
+        if (!isRetired()) {
+            cursor.closeCursor(nowNanos);
+            sequencer.retireStream();
+            recordOnCommit(RETIREMENT);
+            appendEntry(nowNanos);
+        }
+    }
+
+    /**
+     * Reports checkpoints of other streams of the rule set. A barrier that is issued afterwards and is not above them
+     * reveals a restore from backup that this stream's own position preceded.
+     *
+     * @param floorId the final checkpoint of the last retired stream; only higher ones are published
+     * @param otherCheckpointId a checkpoint that another stream has published, or 0
+     */
+    public void observeRuleSet(long floorId, long otherCheckpointId) {
+        floorCheckpointId = Math.max(floorCheckpointId, floorId);
+        long counter = CheckpointIds.toCounter(Math.max(floorId, otherCheckpointId));
+        if (counter > ruleSetCounter && counter > sequencer.getHighestCounter()) {
+            barriers.requestBarrier();
+        }
+        ruleSetCounter = Math.max(ruleSetCounter, counter);
+    }
+
+    /** Stops reading the source for {@code reason}, or continues from the position if it is null. */
+    public void setSuspension(@Nullable Reason reason) {
+        suspension = reason;
+    }
+
+    public void setLimits(ResourceLimits newLimits) {
+        limits = newLimits;
+        index.setCacheBytes(limits.cacheBytes());
+    }
+
+    /** Stops reading and merging chunks while the readers of the log are too far behind. */
+    public void setScansPaused(boolean isPaused) {
+        areScansPaused = isPaused;
+    }
+
+    /** Stops fetches of events, with the cursor kept open, while storage is too far behind. */
+    public void setChangesPaused(boolean isPaused) {
+        areChangesPaused = isPaused;
+    }
+
+    /** Returns false while the caller must stop fetching events, because too much is uncommitted or changes are paused. */
+    public boolean hasAppendCapacity() {
+        return !areChangesPaused && log.getUncommittedBytes() < limits.appendBytes();
+    }
+
+    /** Returns the state after the last entry that has committed and whose events are recorded. */
+    public StreamProgress getCommittedProgress() {
+        return log.getCommittedProgress();
+    }
+
+    /** Returns the fence that the caller must lift in the metadata before the stream can publish. */
+    public @Nullable StreamFence getFenceToLift() {
+        return fences.getFenceToLift();
+    }
+
+    public boolean isRetired() {
+        return sequencer.getState() == StreamState.RETIRED;
+    }
+
+    public StreamHealth getHealth(long nowNanos) {
+        if (isRetired()) {
+            return StreamHealth.INITIAL;
+        }
+        long silenceNanos = contact.getSilenceNanos(nowNanos);
+        return new StreamHealth(
+                findStall(nowNanos),
+                Math.max(barriers.getLagNanos(nowNanos), silenceNanos),
+                position.hasPosition() ? pacer.getTokenAgeNanos(nowNanos) : 0,
+                silenceNanos,
+                sequencer.getHighestCounter());
+    }
+
+    private void handleDocument(EvaluatedDocument document, long nowNanos) {
+        switch (position.observeChange(document.contentHash())) {
+            case APPLY -> {
+                scanner.observeChange(document);
+                sequencer.applyChange(document);
+                appendIfFull(nowNanos);
+            }
+            case RESNAPSHOT -> handleMismatch(nowNanos);
+            case DISCARD -> {}
+        }
+    }
+
+    private void handleDiscontinuity(StreamEvent.Discontinuity event, long nowNanos) {
+        var cause = new ServiceException(ReplicatorError.CHANGE_STREAM_INVALIDATED, event.reason());
+        if (event.collections().isEmpty()) {
+            handleLostPosition(cause, nowNanos);
+            return;
+        }
+        switch (position.observeChange(event.computeHash())) {
+            case APPLY -> rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
+            case RESNAPSHOT -> handleMismatch(nowNanos);
+            case DISCARD -> {}
+        }
+    }
+
+    private void handleSentinel(StreamEvent.Sentinel event, long nowNanos) {
+        Optional<ServiceException> unsupported = SentinelClassifier.findUnsupportedVersion(
+                position.getLastSentinel(), event.content(), event.knownEpoch());
+        if (unsupported.isPresent()) {
+            recordCursorFailure(unsupported.get(), nowNanos);
+            return;
+        }
+        boolean isOwnBarrier = barriers.isCarriedBy(event.content());
+        switch (position.observeSentinel(event, isOwnBarrier, nowNanos)) {
+            case APPLY -> {
+                SentinelId previous = position.getLastSentinel();
+                Reason problem = validator.findProblem(
+                        previous,
+                        event,
+                        sequencer.getHighestCounter(),
+                        isOwnBarrier ? barriers.getCounterAtIssue() : 0);
+                if (problem == null) {
+                    applySentinel(event, (SentinelDocument) event.content(), isOwnBarrier, nowNanos);
+                } else if (previous != null) {
+                    restartSnapshot(problem, nowNanos);
+                }
+            }
+            case RESNAPSHOT -> handleMismatch(nowNanos);
+            case DISCARD -> {}
+        }
+    }
+
+    private void applySentinel(
+            StreamEvent.Sentinel event, SentinelDocument sentinel, boolean isOwnBarrier, long nowNanos) {
+        markProgress(nowNanos);
+        position.advancePosition(event.token(), sentinel.getId(), nowNanos);
+        sequencer.observeSentinel(sentinel);
+        if (isOwnBarrier) {
+            barriers.markObserved(nowNanos);
+        }
+        scanner.observeSentinel(sentinel.getId(), nowNanos);
+        if (!position.hasPosition()) {
+            return;
+        }
+        boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
+        if (scanner.allowsCheckpoint(nowNanos)
+                && fences.admitCheckpoint(event.knownEpoch(), sentinel.getCheckpointCounter(), nowNanos)
+                && sequencer.createCheckpoint(floorCheckpointId)) {
+            boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
+            if (isFirstOfTerm) {
+                hasPublishedOwnBarrier = true;
+                log.addCommitAction(effects::confirmRecovery);
+            }
+            if (!isStreaming) {
+                recordOnCommit(scanner.describeCompletion());
+            }
+            if (isFirstOfTerm || !isStreaming || isAtOrBelowFloor()) {
+                appendEntry(nowNanos);
+            }
+        }
+        mergeChunks(nowNanos);
+        startReads(sentinel, nowNanos);
+    }
+
+    private void startReads(SentinelDocument sentinel, long nowNanos) {
+        boolean isUrgent = sequencer.getState() == StreamState.RESNAPSHOTTING;
+        if (!areScansPaused && scanner.canStartRead(nowNanos)) {
+            scanner.startReads(sentinel.getId(), limits, isUrgent);
+        }
+    }
+
+    private void markProgress(long nowNanos) {
+        cursor.markProgress();
+        contact.markProgress(nowNanos);
+    }
+
+    private void recordCursorFailure(Throwable failure, long nowNanos) {
+        cursor.recordFailure(failure, nowNanos);
+        contact.recordFailure(failure, nowNanos);
+    }
+
+    private void handleMismatch(long nowNanos) {
+        Reason mismatch = position.describeMismatch();
+        rejectCursor(new ServiceException(mismatch.toErrorCode(), mismatch.message()), nowNanos);
+    }
+
+    private void rejectCursor(ServiceException cause, long nowNanos) {
+        ServiceException failure = effects.rejectCursor(position.getLastSentinel(), cause);
+        if (failure == null) {
+            handleLostPosition(cause, nowNanos);
+        } else {
+            recordCursorFailure(failure, nowNanos);
+        }
+    }
+
+    private void handleLostPosition(ServiceException cause, long nowNanos) {
+        if (position.hasPosition()) {
+            restartSnapshot(Reason.fromFailure(cause), nowNanos);
+        } else {
+            recordCursorFailure(cause, nowNanos);
+        }
+    }
+
+    private void restartSnapshot(Reason reason, long nowNanos) {
+        Reason event = sequencer.getState() == StreamState.STREAMING
+                ? describeResnapshot(reason)
+                : new Reason(reason.code(), reason.message() + " The incomplete snapshot starts again.");
+        cursor.closeCursor(nowNanos);
+        position.discardPosition();
+        sequencer.beginSnapshot();
+        scanner.restartSnapshot(reason, nowNanos);
+        recordOnCommit(event);
+        appendEntry(nowNanos);
+    }
+
+    /** Starts a snapshot of {@code scope}, or adds it to the incomplete one. The position and other scans stay valid. */
+    private void rescanCollections(Collection<String> scope, Reason cause, long nowNanos) {
+        boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
+        var reason = new Reason(cause.code(), "%s The scan covers collections=%s.".formatted(cause.message(), scope));
+        boolean hasLostProgress = scanner.rescanCollections(scope, nowNanos);
+        // A run of updates without post-images is one cause, and takes one entry and one event.
+        if (isStreaming || hasLostProgress) {
+            scanner.setReason(reason, isStreaming);
+            sequencer.beginSnapshot();
+            recordOnCommit(isStreaming ? describeResnapshot(reason) : reason);
+            appendEntry(nowNanos);
+        }
+    }
+
+    /** Takes every step that the last input made possible. */
+    private void advanceState(long nowNanos) {
+        if (isRetired()) {
+            return;
+        }
+        mergeChunks(nowNanos);
+        if (suspension == null && !areScansPaused) {
+            scanner.startComparisons(limits);
+        }
+        boolean hasData = sequencer.hasDataToPublish() || sequencer.hasDataAfterCheckpoint();
+        boolean isDataDue = hasData && pacer.checkDataDue(nowNanos);
+        boolean isKeepaliveDue = position.hasPosition() && pacer.isKeepaliveDue(nowNanos);
+        boolean isEntryDue = sequencer.hasAnsweredRequests()
+                || (isDataDue && sequencer.hasDataToPublish())
+                || (isKeepaliveDue && pacer.isTokenWorthLogging(position.getTokenReceivedAtNanos()));
+        if (isEntryDue && log.getUncommittedCount() < MAX_PIPELINED_CHECKPOINTS) {
+            appendEntry(nowNanos);
+        }
+        superviseCursor(nowNanos);
+        if (!cursor.isOpen()) {
+            return;
+        }
+        if (position.hasPosition()) {
+            scanner.pollIfDue(requireNonNull(position.getLastSentinel()), nowNanos);
+        }
+        if (!position.hasPosition()
+                || (!isEntryDue && (isDataDue || isKeepaliveDue))
+                || isAtOrBelowFloor()
+                || (sequencer.getState() != StreamState.STREAMING && scanner.isComplete())
+                || (!areScansPaused && scanner.canStartRead(nowNanos))) {
+            barriers.requestSentinelEvent();
+        }
+        barriers.sendBarrier(getHighestKnownCounter(), nowNanos);
+    }
+
+    private void superviseCursor(long nowNanos) {
+        if (suspension != null || !hasAppendCapacity() || (cursor.isOpen() && !barriers.isOutstanding())) {
+            cursor.markActive(nowNanos);
+            markProgress(nowNanos);
+        }
+        if (suspension != null) {
+            cursor.closeCursor(nowNanos);
+        } else {
+            cursor.closeIfSilent(barriers.getOutstandingNanos(nowNanos), nowNanos);
+            cursor.openIfDue(nowNanos);
+        }
+    }
+
+    /** Chunks use only half of the append capacity, so that the cursor keeps up during a snapshot. */
+    private void mergeChunks(long nowNanos) {
+        while (scanner.getReplacedCollections().isEmpty()) {
+            boolean canMerge = suspension == null
+                    && !areScansPaused
+                    && appendedBytesSinceTimer < MAX_SCAN_BYTES_PER_TIMER
+                    && 2 * log.getUncommittedBytes() <= limits.appendBytes();
+            if (!canMerge || !scanner.mergePage(limits, () -> appendIfFull(nowNanos), nowNanos)) {
+                return;
+            }
+        }
+        rescanCollections(
+                scanner.getReplacedCollections(),
+                Reason.of(
+                        ReplicatorError.COLLECTION_REPLACED,
+                        "A collection was dropped, renamed or replaced without change events."),
+                nowNanos);
+    }
+
+    private void appendIfFull(long nowNanos) {
+        if (sequencer.getPendingBytes() > limits.getEntryBytes()) {
+            appendEntry(nowNanos);
+        }
+    }
+
+    private void appendEntry(long nowNanos) {
+        if (sequencer.hasDataToPublish()) {
+            pacer.markDataPublished(nowNanos);
+        }
+        if (position.hasPosition()) {
+            pacer.markTokenLogged(position.getTokenReceivedAtNanos());
+        }
+        if (log.getUncommittedCount() == 0) {
+            logProgressNanos = nowNanos;
+        }
+        scanner.logPlan();
+        appendedBytesSinceTimer += sequencer.getPendingBytes();
+        // Compression takes milliseconds, so only the large entries of a snapshot get it: no confirmation waits for
+        // those.
+        boolean isCompressed = sequencer.getState() != StreamState.STREAMING
+                && 8 * sequencer.getPendingBytes() >= limits.getEntryBytes()
+                && effects.hasFeatureLevel2();
+        log.appendEntry(position.getPosition(), isCompressed);
+    }
+
+    private void recordOnCommit(Reason event) {
+        log.addCommitAction(() -> effects.recordEvent(event));
+    }
+
+    private boolean isAtOrBelowFloor() {
+        return sequencer.getState() == StreamState.STREAMING && sequencer.getLoggedCheckpointId() <= floorCheckpointId;
+    }
+
+    private long getHighestKnownCounter() {
+        return Math.max(ruleSetCounter, sequencer.getHighestCounter());
+    }
+
+    private @Nullable Reason findStall(long nowNanos) {
+        if (suspension != null) {
+            return suspension;
+        }
+        if (log.getUncommittedCount() > 0 && nowNanos - logProgressNanos >= stallTimeoutNanos) {
+            return Reason.of(ReplicatorError.LOG_COMMIT_TIMEOUT, """
+                    The stream's log has committed nothing for waitSeconds=%d, so tablets stay at the last checkpoint. \
+                    Remedy: check the disks and the network of the stream's members.\
+                    """.formatted(
+                            NANOSECONDS.toSeconds(nowNanos - logProgressNanos)));
+        }
+        Reason stall = contact.findStall(nowNanos);
+        return stall != null ? stall : scanner.findStall(nowNanos);
+    }
+}

@@ -1,0 +1,136 @@
+package io.sentinelsync.replicator.scan;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.protocol.ChunkComparison;
+import io.sentinelsync.replicator.protocol.ChunkDigest;
+import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.scan.ScanMethods.ReadRequest;
+import io.sentinelsync.replicator.scan.ScanMethods.RowsRequest;
+import io.sentinelsync.rpc.RpcError;
+import io.sentinelsync.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One leader's calls to the workers. Every leader maps a channel to the same worker, which is how streams come to share reads.
+ * Any worker gives a right answer, so a disagreement about the workers only costs a second read. Thread-safe.
+ */
+public final class ScanClient {
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_TIMEOUT = Duration.ofMinutes(10);
+
+    /** A worker can be alive but cut off from the source, connected to a lagging server, or unaware of a new stream. */
+    private static final long AVOIDANCE_NANOS = SECONDS.toNanos(3);
+
+    private final StreamId streamId;
+    private final ScanEnvironment environment;
+
+    @GuardedBy("this")
+    private final Map<NodeId, Long> failedAtNanos = new HashMap<>();
+
+    /** Doubles when a call times out, so that a slow source or network still allows progress. */
+    @GuardedBy("this")
+    private Duration timeout = MIN_TIMEOUT;
+
+    public ScanClient(StreamId streamId, ScanEnvironment environment) {
+        this.streamId = streamId;
+        this.environment = environment;
+    }
+
+    public CompletableFuture<Optional<ChunkDigest>> readChunk(ChunkRequest request) {
+        long startNanos = environment.getNanos();
+        return callWorker(
+                        selectWorker(request.getChannel()), ScanMethods.READ_CHUNK, new ReadRequest(streamId, request))
+                .thenApply(digest -> {
+                    if (digest.isPresent()) {
+                        recordRead(Duration.ofNanos(environment.getNanos() - startNanos));
+                    }
+                    return digest;
+                });
+    }
+
+    /** Compares the hashes, and fetches the rows that differ. */
+    public CompletableFuture<ChunkComparison.Page> compareChunk(ChunkComparison comparison) {
+        return CompletableFuture.supplyAsync(comparison::compareHashes, environment.getExecutor())
+                .thenCompose(selection -> {
+                    if (selection.isEmpty()) {
+                        if (comparison.isLastPage()) {
+                            releaseChunk(comparison.getDigest());
+                        }
+                        return completedFuture(comparison.attachRows(Bytes.EMPTY));
+                    }
+                    return readRows(comparison.getDigest(), selection, comparison.isLastPage())
+                            .thenApplyAsync(comparison::attachRows, environment.getExecutor());
+                });
+    }
+
+    public void releaseChunk(ChunkDigest digest) {
+        readRows(digest, new BitSet(), true);
+    }
+
+    public synchronized void avoidWorker(NodeId worker) {
+        failedAtNanos.put(worker, environment.getNanos());
+    }
+
+    /** Returns the worker for {@code channel}, or the next one that is alive and has not just failed. */
+    synchronized NodeId selectWorker(int channel) {
+        List<NodeId> workers = environment.sharesScans() ? environment.listWorkers() : List.of();
+        failedAtNanos.values().removeIf(nanos -> environment.getNanos() - nanos >= AVOIDANCE_NANOS);
+        for (int step = 0; step < workers.size(); step++) {
+            NodeId worker = workers.get((channel + step) % workers.size());
+            if (environment.isAlive(worker) && !failedAtNanos.containsKey(worker)) {
+                return worker;
+            }
+        }
+        return environment.getNodeId();
+    }
+
+    <Q, R> CompletableFuture<R> callWorker(NodeId worker, RpcMethod<Q, R> method, Q request) {
+        Duration callTimeout = getTimeout();
+        return environment.callNode(worker, method, request, callTimeout).whenComplete((response, failure) -> {
+            if (failure != null) {
+                recordFailure(worker, failure, callTimeout);
+            }
+        });
+    }
+
+    private CompletableFuture<Bytes> readRows(ChunkDigest digest, BitSet selection, boolean isLast) {
+        return callWorker(
+                digest.worker(),
+                ScanMethods.READ_ROWS,
+                new RowsRequest(streamId, digest.range().channel(), digest.readId(), selection, isLast));
+    }
+
+    private synchronized Duration getTimeout() {
+        return timeout;
+    }
+
+    private synchronized void recordRead(Duration duration) {
+        if (duration.multipliedBy(8).compareTo(timeout) < 0) {
+            timeout = Comparators.max(MIN_TIMEOUT, timeout.multipliedBy(15).dividedBy(16));
+        }
+    }
+
+    private synchronized void recordFailure(NodeId worker, Throwable failure, Duration callTimeout) {
+        if (!ServiceException.hasCode(failure, ReplicatorError.SCAN_ROWS_EXPIRED)) {
+            avoidWorker(worker);
+        }
+        if (ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
+            timeout = Comparators.max(timeout, Comparators.min(MAX_TIMEOUT, callTimeout.multipliedBy(2)));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.sentinelsync.replicator.scan;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.replicator.protocol.ChunkDigest;
+import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.rpc.Lane;
+import io.sentinelsync.rpc.RpcMethod;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** The calls from leaders to workers. Calls to another node need feature level 2. */
+public final class ScanMethods {
+    /** The response is empty if the worker has started no read for the request after a while. */
+    public static final RpcMethod<ReadRequest, Optional<ChunkDigest>> READ_CHUNK = new RpcMethod<>(
+            "scan.readChunk",
+            Lane.BULK,
+            new Codec<>(
+                    (request, writer) -> request.chunk()
+                            .writeTo(writer.writeLong(request.streamId().value())),
+                    reader -> new ReadRequest(new StreamId(reader.readLong()), ChunkRequest.readFrom(reader))),
+            new Codec<>(
+                    (digest, writer) -> writer.writeList(digest.stream().toList(), ChunkDigest::writeTo),
+                    reader -> reader.readList(ChunkDigest::readFrom).stream().findFirst()));
+
+    public static final RpcMethod<RowsRequest, Bytes> READ_ROWS = new RpcMethod<>(
+            "scan.readRows", Lane.BULK, new Codec<>(RowsRequest::writeTo, RowsRequest::readFrom), Codec.BYTES);
+
+    static final RpcMethod<SplitRequest, List<PendingRange>> SPLIT_COLLECTION = new RpcMethod<>(
+            "scan.splitCollection",
+            Lane.BULK,
+            Codec.ofJson(SplitRequest.class),
+            new Codec<>(
+                    (ranges, writer) -> writer.writeList(ranges, PendingRange::writeTo),
+                    reader -> reader.readList(PendingRange::readFrom)));
+
+    /** A stream's request for its next chunk on a channel. It replaces the previous one, and releases that one's rows. */
+    public record ReadRequest(StreamId streamId, ChunkRequest chunk) {}
+
+    /**
+     * A request for some documents of a chunk, by their numbers in its digest.
+     *
+     * @param isLast whether the worker discards the rows afterwards
+     */
+    public record RowsRequest(StreamId streamId, int channel, long readId, BitSet selection, boolean isLast) {
+        private void writeTo(BinaryWriter writer) {
+            writer.writeLong(streamId.value())
+                    .writeVarLong(channel)
+                    .writeLong(readId)
+                    .writeBytes(Bytes.wrap(selection.toByteArray()))
+                    .writeBoolean(isLast);
+        }
+
+        private static RowsRequest readFrom(BinaryReader reader) {
+            return new RowsRequest(
+                    new StreamId(reader.readLong()),
+                    reader.readVarInt(),
+                    reader.readLong(),
+                    BitSet.valueOf(reader.readBytes().toByteBuffer()),
+                    reader.readBoolean());
+        }
+    }
+
+    record SplitRequest(String collection, String identity, long documentCount) {}
+
+    private ScanMethods() {}
+}

@@ -1,0 +1,214 @@
+package io.sentinelsync.replicator.scan;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.micrometer.core.instrument.Counter;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.replicator.protocol.EncodedChunk;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.Source;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.bson.BsonDocument;
+
+/** Runs this node's {@link ScanWorker} on the real source and network, and connects the node's leaders to all workers. */
+public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSource, AutoCloseable {
+    private record CompiledRules(SyncRules rules, DocumentEvaluator evaluator) {}
+
+    private final ClusterContext cluster;
+    private final Source source;
+    private final String database;
+    private final Executor blockingPool;
+    private final CollectionSplitter splitter;
+    private final Counter sourceBytes;
+    private final Counter rowBytes;
+
+    /** Separate from the pool for change events, so that those never queue behind a chunk. */
+    private final ExecutorService scanPool;
+
+    private final Cache<StreamId, CompiledRules> compiledRules =
+            CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(10)).build();
+
+    private ScanService(ClusterContext cluster, Source source, ReplicatorSettings settings, Executor blockingPool) {
+        this.cluster = cluster;
+        this.source = source;
+        this.blockingPool = blockingPool;
+        database = settings.database();
+        splitter = new CollectionSplitter(source);
+        sourceBytes = cluster.getMeterRegistry().counter("sentinelsync.replicator.scan.source.bytes");
+        rowBytes = cluster.getMeterRegistry().counter("sentinelsync.replicator.scan.row.bytes");
+        scanPool =
+                Executors.newFixedThreadPool(settings.threadCount(), DaemonThreads.createFactory("replicator-scan-%d"));
+    }
+
+    public static ScanService start(
+            ClusterContext cluster, Source source, ReplicatorSettings settings, Executor blockingPool) {
+        var service = new ScanService(cluster, source, settings, blockingPool);
+        var limits = new WorkerLimits(
+                Math.max(1, settings.memoryBytes() / 4), settings.threadCount(), settings.scanBytesPerSecond());
+        service.registerHandlers(new ScanWorker(service, service, limits, new SecureRandom().nextLong()));
+        return service;
+    }
+
+    public CollectionSplitter getSplitter() {
+        return splitter;
+    }
+
+    @Override
+    public CompletableFuture<Chunk> readChunk(
+            List<StreamId> streams, PendingRange range, int maxDocumentCount, boolean allowsFilter) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    BsonDocument filter =
+                            allowsFilter ? findCommonFilter(streams, range.collection()) : new BsonDocument();
+                    Chunk chunk = source.readChunk(
+                            streams.get(0), range.collection(), range.keys(), filter, maxDocumentCount);
+                    sourceBytes.increment((double) chunk.countBytes());
+                    return chunk;
+                },
+                blockingPool);
+    }
+
+    @Override
+    public CompletableFuture<EncodedChunk> evaluateChunk(StreamId streamId, String collection, Chunk chunk) {
+        return CompletableFuture.supplyAsync(
+                () -> new EncodedChunk(collection, chunk, getRules(streamId).evaluator()), scanPool);
+    }
+
+    @Override
+    public NodeId getNodeId() {
+        return cluster.getNodeId();
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return cluster.getBackgroundBudget();
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void scheduleTask(long delayNanos, Runnable task) {
+        CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS, blockingPool).execute(task);
+    }
+
+    @Override
+    public Executor getExecutor() {
+        return scanPool;
+    }
+
+    @Override
+    public List<NodeId> listWorkers() {
+        return cluster.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.REPLICATOR) && node.acceptsPlacement())
+                .map(NodeRecord::id)
+                .toList();
+    }
+
+    @Override
+    public boolean isAlive(NodeId node) {
+        return cluster.getLiveness().isAlive(node);
+    }
+
+    @Override
+    public boolean sharesScans() {
+        return cluster.getMetadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_2);
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        Rpc rpc = cluster.getRpc();
+        // A node that was removed meanwhile has no address. This node then answers that it holds no such rows.
+        Address address = cluster.getMetadata()
+                .getSnapshot()
+                .get(NodeRecord.TABLE.getKey(node))
+                .filter(unused -> !node.equals(getNodeId()))
+                .map(NodeRecord::address)
+                .orElse(rpc.getAddress());
+        return rpc.call(address, method, request, timeout);
+    }
+
+    @Override
+    public void close() {
+        scanPool.shutdown();
+    }
+
+    private void registerHandlers(ScanWorker worker) {
+        Rpc rpc = cluster.getRpc();
+        rpc.register(ScanMethods.READ_CHUNK, worker::readChunk);
+        rpc.register(
+                ScanMethods.READ_ROWS,
+                request -> worker.readRows(request).thenApply(rows -> {
+                    rowBytes.increment(rows.length());
+                    return rows;
+                }));
+        rpc.register(
+                ScanMethods.SPLIT_COLLECTION,
+                request -> CompletableFuture.supplyAsync(() -> splitter.findOrCreateSplit(request), blockingPool));
+    }
+
+    /** Returns an empty filter unless all {@code streams} have the same. A disjunction rarely skips enough to pay off. */
+    private BsonDocument findCommonFilter(List<StreamId> streams, String collection) {
+        Set<BsonDocument> filters = new HashSet<>();
+        for (StreamId streamId : streams) {
+            try {
+                filters.add(getRules(streamId).rules().getScanFilter(collection));
+            } catch (ServiceException e) {
+                // The stream's evaluation fails in the same way and reports it. The other streams get their chunk.
+                return new BsonDocument();
+            }
+        }
+        return filters.size() == 1 ? filters.iterator().next() : new BsonDocument();
+    }
+
+    private CompiledRules getRules(StreamId streamId) {
+        CompiledRules known = compiledRules.getIfPresent(streamId);
+        return known != null ? known : compiledRules.asMap().computeIfAbsent(streamId, this::compileRules);
+    }
+
+    private CompiledRules compileRules(StreamId streamId) {
+        Metadata metadata = cluster.getMetadata();
+        StreamRecord stream = metadata.getSnapshot()
+                .get(StreamRecord.TABLE.getKey(streamId))
+                .or(() -> metadata.readLatest().join().get(StreamRecord.TABLE.getKey(streamId)))
+                .orElseThrow(() -> new ServiceException(
+                        ReplicatorError.STREAM_UNAVAILABLE, "streamId=%s has been deleted.".formatted(streamId)));
+        SyncRules rules =
+                RulesCompiler.compileRules(stream.checkBucketFormat().rulesText(), stream.ruleSet(), database);
+        return new CompiledRules(
+                rules,
+                new DocumentEvaluator(rules::evaluateDocument, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE));
+    }
+}

@@ -1,0 +1,34 @@
+package io.sentinelsync.replicator.service;
+
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.StreamFence;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Bounds the checkpoints of a stream whose log cannot, with a {@link StreamFence}. */
+final class CheckpointBounds {
+    private CheckpointBounds() {}
+
+    /** Fences {@code stream} and raises the floor of its rule set above every checkpoint that it can have published. */
+    static CompletableFuture<MetadataSnapshot> raiseFloor(Metadata metadata, StreamRecord stream) {
+        var key = RuleSetRecord.TABLE.getKey(stream.ruleSet());
+        return metadata.update((snapshot, changes) -> snapshot.get(key)
+                .ifPresent(routing -> changes.put(
+                        key,
+                        routing.withFloorAtLeast(
+                                SentinelEpoch.fenceStreams(List.of(stream.id()), snapshot, changes)))));
+    }
+
+    /** The fence of a deleted stream stays. */
+    static CompletableFuture<MetadataSnapshot> liftFence(Metadata metadata, StreamFence fence) {
+        return metadata.update((snapshot, changes) -> {
+            if (snapshot.get(StreamRecord.TABLE.getKey(fence.streamId())).isPresent()) {
+                changes.put(SentinelEpoch.KEY, SentinelEpoch.readFrom(snapshot).liftFence(fence));
+            }
+        });
+    }
+}

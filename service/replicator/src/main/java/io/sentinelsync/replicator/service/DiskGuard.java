@@ -1,0 +1,65 @@
+package io.sentinelsync.replicator.service;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.leader.ReplicatorContext;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.service.ReplicatorRpc.MemberProbe;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a leader must stop reading the source for lack of disk space. It stops before a majority of the members
+ * refuses entries, so the log can still elect leaders and verify its head, and clients still get the last checkpoint.
+ * Confined to the stream's executor.
+ */
+final class DiskGuard {
+    private final ClusterContext cluster;
+    private final StreamId streamId;
+    private final long quotaBytes;
+    private CompletableFuture<?> runningProbe = CompletableFuture.allOf();
+    private volatile List<MemberProbe> probes = List.of();
+
+    DiskGuard(ReplicatorContext context, StreamId streamId) {
+        this.streamId = streamId;
+        cluster = context.cluster();
+        quotaBytes = context.settings().diskQuotaBytes();
+    }
+
+    void probeMembers() {
+        if (runningProbe.isDone()) {
+            runningProbe = ReplicatorRpc.callMembers(cluster, streamId, ReplicatorRpc.PROBE_MEMBER, probe -> false)
+                    .thenAccept(answers -> probes = answers);
+        }
+    }
+
+    /** {@code diskBytes} is the size of the stream's log and index on this node. */
+    @Nullable
+    Reason findStall(long diskBytes) {
+        List<MemberProbe> answers = probes;
+        List<NodeId> lowNodes = answers.stream()
+                .filter(MemberProbe::isDiskLow)
+                .map(MemberProbe::nodeId)
+                .sorted()
+                .toList();
+        int memberCount = ReplicatorRpc.listMembers(cluster, streamId).size();
+        // The member count includes one that is joining, so half of an even count is not yet a stall.
+        boolean lacksMajority = !lowNodes.isEmpty() && 2 * (answers.size() - lowNodes.size()) < memberCount;
+        if (lacksMajority || cluster.getDiskBudget().isExhausted()) {
+            return Reason.of(ReplicatorError.DISK_FULL, """
+                    The disks of nodes=%s are nearly full, so the stream has stopped reading the source and clients stay \
+                    at the last checkpoint. It resumes by itself. Remedy: free or enlarge those disks.\
+                    """.formatted(
+                            lowNodes.isEmpty() ? List.of(cluster.getNodeId()) : lowNodes));
+        }
+        return diskBytes < quotaBytes
+                ? null
+                : Reason.of(ReplicatorError.DISK_QUOTA_EXCEEDED, """
+                        The stream's log and index use diskBytes=%d of diskQuotaBytes=%d, so it has stopped reading the \
+                        source. Remedy: restore the storage nodes that retain the log, or raise the quota.\
+                        """.formatted(diskBytes, quotaBytes));
+    }
+}

@@ -1,0 +1,62 @@
+package io.sentinelsync.replicator.service;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.SentinelStore;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds the sentinel's counter to the {@link HeadTimeline} while this node is the coordinator. */
+public final class HeadSampler implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HeadSampler.class);
+    private static final long PERIOD_SECONDS = 3;
+
+    private final ClusterContext cluster;
+    private final SentinelStore store;
+    private final ScheduledExecutorService executor =
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("head-sampler"));
+
+    public HeadSampler(ClusterContext cluster, SentinelStore store) {
+        this.cluster = cluster;
+        this.store = store;
+        PeriodicTasks.scheduleTask(executor, this::recordSample, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void recordSample() {
+        MetadataSnapshot snapshot = cluster.getMetadata().getSnapshot();
+        if (!cluster.isCoordinator() || snapshot.list(StreamRecord.TABLE).isEmpty()) {
+            return;
+        }
+        try {
+            if (SentinelDocument.parse(store.readSentinel()) instanceof SentinelDocument sentinel) {
+                // Like a stream's highest counter, this one includes the sentinel's offset.
+                var sample = new HeadTimeline.Sample(
+                        CheckpointIds.toCounter(sentinel.getCheckpointId()), System.currentTimeMillis());
+                cluster.getMetadata()
+                        .update((metadata, changes) -> changes.put(
+                                HeadTimeline.KEY,
+                                HeadTimeline.readFrom(metadata).addSample(sample)))
+                        .join();
+            }
+        } catch (RuntimeException e) {
+            // Streams and status already report an unavailable source or metadata.
+            LOG.debug(
+                    "Skipping a sample of the sentinel's counter: {}",
+                    ServiceException.from(e).getMessage());
+        }
+    }
+}

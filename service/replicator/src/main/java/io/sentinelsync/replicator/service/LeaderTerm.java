@@ -1,0 +1,341 @@
+package io.sentinelsync.replicator.service;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.PausedStreams;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.raft.RaftError;
+import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.replicator.PauseDetector;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.leader.ReplicatorContext;
+import io.sentinelsync.replicator.leader.StreamLeader;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.StorageLag;
+import io.sentinelsync.replicator.log.StorageStallDetector;
+import io.sentinelsync.replicator.protocol.StreamHealth;
+import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.replicator.service.ReplicatorRpc.MemberProbe;
+import io.sentinelsync.sentinel.StreamFence;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One term of leadership: it keeps a {@link StreamLeader} running, notifies it of metadata, other streams and
+ * the disk, and hands over when the source is unreachable or the disk is low. Only {@link #getHealth} and {@link #usesSpools} may be called outside the stream's
+ * executor.
+ */
+final class LeaderTerm implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
+    private static final long SUPERVISION_PERIOD_MILLIS = 250;
+    private static final int PERIODS_PER_RULE_SET_PROBE = 4;
+    private static final long HANDOVER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
+
+    /** Longer than the stalls of a cluster that is starting, such as the election of the sentinel writer. */
+    private static final long RECOVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(10_000);
+
+    private final long startNanos = System.nanoTime();
+    private static final String PAUSE_MESSAGE = """
+            An operator has paused the stream, so clients stay at the last checkpoint. It keeps its position while the \
+            spools have room. Remedy: run `stream resume %s`.\
+            """;
+
+    private final ReplicatorContext context;
+    private final ClusterContext cluster;
+    private final StreamMember member;
+    private final StreamRecord stream;
+    private final ReplicatedLog log;
+    private final ScheduledExecutorService executor;
+    private final StreamMeters meters;
+    private final StorageStallDetector storageStalls;
+    private final DiskGuard diskGuard;
+    private final PauseDetector pauses = new PauseDetector(startNanos);
+    private final Future<?> supervision;
+    private volatile @Nullable StreamLeader leader;
+    private volatile @Nullable Reason failure;
+    private volatile @Nullable Reason storageStall;
+    private volatile long diskBytes;
+    private @Nullable SnapshotEventAuditor eventAuditor;
+    private long failedAtIndex;
+    private long periodCount;
+    private boolean isStallReported;
+    private CompletableFuture<?> recoveryProof = CompletableFuture.allOf();
+    private CompletableFuture<?> handover = CompletableFuture.allOf();
+    private CompletableFuture<Boolean> floorUpdate = CompletableFuture.completedFuture(false);
+    private CompletableFuture<?> fenceLift = CompletableFuture.allOf();
+    private CompletableFuture<?> ruleSetProbe = CompletableFuture.allOf();
+
+    LeaderTerm(
+            ReplicatorContext context,
+            StreamMember member,
+            StreamRecord stream,
+            ReplicatedLog log,
+            ScheduledExecutorService executor) {
+        this.context = context;
+        this.member = member;
+        this.stream = stream;
+        this.log = log;
+        this.executor = executor;
+        cluster = context.cluster();
+        meters = new StreamMeters(
+                cluster.getMeterRegistry(),
+                stream,
+                member::getState,
+                this::getHealth,
+                () -> diskBytes,
+                member::measureStorageLag);
+        storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
+        diskGuard = new DiskGuard(context, stream.id());
+        supervision =
+                PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
+    }
+
+    StreamHealth getHealth() {
+        StreamLeader current = leader;
+        Reason lastFailure = failure;
+        StreamHealth health = lastFailure != null || current == null
+                ? StreamHealth.INITIAL.withStall(lastFailure)
+                : current.getHealth();
+        return member.correctHealth(health.stall() != null ? health : health.withStall(storageStall));
+    }
+
+    boolean usesSpools() {
+        StreamLeader current = leader;
+        return current != null && current.usesSpools();
+    }
+
+    CompletableFuture<Boolean> requestResnapshot() {
+        StreamLeader current = leader;
+        if (current == null) {
+            throw StatusReporter.createNoLeaderError(stream.id());
+        }
+        var result = new CompletableFuture<Boolean>();
+        current.getTermination()
+                .whenComplete((unused, cause) ->
+                        result.completeExceptionally(StatusReporter.createNoLeaderError(stream.id())));
+        current.callProtocol((protocol, nowNanos) -> {
+            if (protocol.isRetired()) {
+                result.completeExceptionally(
+                        new ServiceException(ReplicatorError.STREAM_RETIRED, StreamProtocol.RETIREMENT.message()));
+            } else {
+                protocol.requestResnapshot(() -> result.complete(true), nowNanos);
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public void close() {
+        supervision.cancel(false);
+        meters.close();
+        stopLeader();
+    }
+
+    private void superviseLeader() {
+        boolean isViewStale = pauses.checkViewStale(System.nanoTime());
+        try {
+            StreamLeader current = leader;
+            if (current == null) {
+                eventAuditor = member.createEventAuditor();
+                current = member.createLeader(log);
+                leader = current;
+            } else if (current.getTermination().isDone()) {
+                current.getTermination().join();
+            }
+            if (member.getState().head().position().index() > failedAtIndex) {
+                failure = null;
+            }
+            diskGuard.probeMembers();
+            updateProtocol(current, isViewStale);
+            verifyRecoveryByDisks(current);
+            if (periodCount++ % PERIODS_PER_RULE_SET_PROBE == 0 && ruleSetProbe.isDone()) {
+                ruleSetProbe = probeRuleSet(current);
+            }
+            // The spools keep delivering to a leader that is cut off from the source, but its polls and scans stall.
+            StreamHealth health = current.getHealth();
+            if ((health.sourceSilenceNanos() >= HANDOVER_SILENCE_NANOS
+                            || health.stall() != null
+                            || context.sentinel().findRefusal().isPresent()
+                            || cluster.getDiskBudget().isLow())
+                    && !member.canLead()
+                    && handover.isDone()) {
+                handover = transferLeadership();
+            }
+        } catch (RuntimeException | Error e) {
+            handleFailure(ServiceException.unwrapFailure(e));
+        }
+        if (!isViewStale) {
+            reportStall();
+        }
+    }
+
+    private void updateProtocol(StreamLeader current, boolean isViewStale) {
+        MetadataSnapshot metadata = cluster.getMetadata().getSnapshot();
+        boolean isSealRequested = metadata.get(StreamRecord.TABLE.getKey(stream.id()))
+                .map(StreamRecord::sealRequested)
+                .orElse(false);
+        long floorId = metadata.get(RuleSetRecord.TABLE.getKey(stream.ruleSet()))
+                .map(RuleSetRecord::floorCheckpointId)
+                .orElse(0L);
+        diskBytes = log.getLogBytes() + member.getIndexBytes();
+        boolean shouldSeal = isSealRequested && prepareSeal(metadata);
+        boolean isPaused = !isSealRequested && PausedStreams.isPaused(metadata, stream.id());
+        StorageLag storageLag = member.measureStorageLag();
+        boolean areScansPaused = storageLag.pausesScans() || member.isRetentionExhausted();
+        if (!isViewStale) {
+            storageStall = storageStalls.findStall(
+                    storageLag, member.getState().head().hasIncompleteSnapshot(), System.nanoTime());
+        }
+        current.callProtocol((protocol, nowNanos) -> {
+            protocol.observeRuleSet(floorId, 0);
+            protocol.setSuspension(context.sentinel()
+                    .findRefusal()
+                    .map(Reason::fromFailure)
+                    .orElseGet(() -> isPaused
+                            ? Reason.of(ReplicatorError.STREAM_PAUSED, PAUSE_MESSAGE.formatted(stream.id()))
+                            : diskGuard.findStall(diskBytes)));
+            // Keep reading once a seal is requested. Sealing can wait for a scan, so a pause for storage that has
+            // lost every copy would never end.
+            protocol.setScansPaused(areScansPaused && !isSealRequested);
+            protocol.setChangesPaused(storageLag.pausesChanges() && !isSealRequested);
+            if (shouldSeal) {
+                protocol.sealStream(nowNanos);
+            }
+            requireNonNull(eventAuditor).advanceAudit(protocol.getCommittedProgress());
+            StreamFence fence = protocol.getFenceToLift();
+            if (fence != null && !isSealRequested && fenceLift.isDone()) {
+                fenceLift = CheckpointBounds.liftFence(cluster.getMetadata(), fence);
+            }
+        });
+    }
+
+    /**
+     * Returns whether the log may be sealed now. A sealed head bounds what clients have seen, so it must not be from before
+     * a lost suffix. A stream that cannot publish never rules that out, and so raises the rule set's floor over the suffix.
+     */
+    private boolean prepareSeal(MetadataSnapshot metadata) {
+        if (!log.isRecoveryUnverified() || member.getState().head().checkpointId() == 0) {
+            return true;
+        }
+        if (!floorUpdate.isDone()) {
+            return false;
+        }
+        if (floorUpdate.join()) {
+            return true;
+        }
+        if (metadata.isEnabled(FeatureLevel.LEVEL_3)) {
+            floorUpdate = CheckpointBounds.raiseFloor(cluster.getMetadata(), stream)
+                    .thenApply(snapshot -> true)
+                    .exceptionally(cause -> {
+                        LOG.warn(
+                                "Retrying the seal of streamId={}: {}",
+                                stream.id(),
+                                ServiceException.from(cause).getMessage());
+                        return false;
+                    });
+        }
+        return false;
+    }
+
+    /**
+     * A new checkpoint verifies a recovery whatever happened to the disks. While the stream cannot publish one, it relies
+     * on the assumption that most disks are current, so that clients get the last checkpoint (P5).
+     */
+    private void verifyRecoveryByDisks(StreamLeader current) {
+        boolean cannotPublish = member.getState().head().hasIncompleteSnapshot()
+                || (current.getHealth().stall() != null && System.nanoTime() - startNanos >= RECOVERY_TIMEOUT_NANOS);
+        if (cannotPublish && log.isRecoveryUnverified() && recoveryProof.isDone()) {
+            recoveryProof = log.proveLogComplete()
+                    .thenAcceptAsync(
+                            isComplete -> {
+                                if (isComplete && current.equals(leader) && log.isLeader()) {
+                                    log.markRecoveryVerified();
+                                }
+                            },
+                            executor);
+        }
+    }
+
+    /** Best effort: a stream never waits for another stream of its rule set. */
+    private CompletableFuture<?> probeRuleSet(StreamLeader current) {
+        return CompletableFuture.allOf(cluster.getMetadata().getSnapshot().list(StreamRecord.TABLE).stream()
+                .filter(other ->
+                        other.ruleSet().equals(stream.ruleSet()) && !other.id().equals(stream.id()))
+                .map(other -> ReplicatorRpc.callMembers(cluster, other.id(), ReplicatorRpc.PROBE_MEMBER, probe -> false)
+                        .thenAcceptAsync(
+                                probes -> current.callProtocol((protocol, nowNanos) ->
+                                        probes.forEach(probe -> protocol.observeRuleSet(0, probe.checkpointId()))),
+                                executor))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<?> transferLeadership() {
+        Predicate<MemberProbe> isSuccessor =
+                probe -> probe.canLead() && !probe.nodeId().equals(cluster.getNodeId());
+        return ReplicatorRpc.callMembers(cluster, stream.id(), ReplicatorRpc.PROBE_MEMBER, isSuccessor)
+                .thenCompose(probes -> probes.stream()
+                        .filter(isSuccessor)
+                        .findFirst()
+                        .map(probe -> transferLeadership(probe.nodeId()))
+                        .orElseGet(CompletableFuture::allOf));
+    }
+
+    private CompletableFuture<Void> transferLeadership(NodeId successor) {
+        String message = cluster.getDiskBudget().isLow()
+                ? "The node %s has a nearly full disk and has handed the stream to %s. Remedy: free or enlarge its disk."
+                        .formatted(cluster.getNodeId(), successor)
+                : "The node %s cannot use the source and has handed the stream to %s. Remedy: check its conditions in `status`, and its network."
+                        .formatted(cluster.getNodeId(), successor);
+        return log.transferLeadership(successor)
+                .thenRun(() ->
+                        context.recordEvent(stream.id(), Reason.of(ReplicatorError.LEADERSHIP_TRANSFERRED, message)));
+    }
+
+    /** The next period starts a new leader from the applied state. Entries still in flight cannot corrupt it (I3). */
+    private void handleFailure(Throwable cause) {
+        stopLeader();
+        if (cause instanceof Error) {
+            cluster.reportFatalError(cause);
+        } else if (!ServiceException.hasCode(cause, RaftError.NOT_LEADER) && log.isLeader()) {
+            if (failure == null) {
+                LOG.error("{}: The leader of streamId={} restarts.", ReplicatorError.STREAM_FAILED, stream.id(), cause);
+            }
+            failure = Reason.of(
+                    ReplicatorError.STREAM_FAILED, "The stream's leader failed and restarts from the log: " + cause);
+            failedAtIndex = member.getState().head().position().index();
+        }
+    }
+
+    private void stopLeader() {
+        StreamLeader current = leader;
+        if (current != null) {
+            leader = null;
+            current.close();
+        }
+    }
+
+    private void reportStall() {
+        Reason stall = getHealth().stall();
+        if (stall != null && !isStallReported) {
+            context.recordEvent(
+                    stream.id(), Reason.of(ReplicatorError.STREAM_STALLED, stall.code() + ": " + stall.message()));
+        } else if (stall == null && isStallReported) {
+            context.recordEvent(
+                    stream.id(), Reason.of(ReplicatorError.STREAM_RESUMED, "The stream is no longer stalled."));
+        }
+        isStallReported = stall != null;
+    }
+}

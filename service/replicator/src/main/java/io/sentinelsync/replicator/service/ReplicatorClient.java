@@ -1,0 +1,70 @@
+package io.sentinelsync.replicator.service;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.index.RowCountEstimator;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rules.OutputTable;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Inspects and controls streams from any node. Thread-safe and non-blocking. */
+public final class ReplicatorClient {
+    private static final Duration RESNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ROW_COUNT_TIMEOUT = Duration.ofMinutes(2);
+
+    private final ClusterContext cluster;
+
+    public ReplicatorClient(ClusterContext cluster) {
+        this.cluster = cluster;
+    }
+
+    /**
+     * Returns the leader's status. Never fails: without a leader, the status is STALLED with the values of the most
+     * advanced member that answered, or with zeros.
+     */
+    public CompletableFuture<StreamStatus> getStatus(StreamId streamId) {
+        Comparator<StreamStatus> authority = Comparator.comparing(ReplicatorClient::isFromLeader)
+                .thenComparingLong(status -> status.counters().logIndex());
+        return ReplicatorRpc.callMembers(cluster, streamId, ReplicatorRpc.GET_STATUS, ReplicatorClient::isFromLeader)
+                .thenApply(answers -> answers.stream()
+                        .max(authority)
+                        .orElseGet(() -> StatusReporter.createUnavailableStatus(streamId)));
+    }
+
+    /**
+     * Starts a re-snapshot, or restarts an incomplete snapshot, and completes when that is logged. Fails with
+     * STREAM_UNAVAILABLE or STREAM_RETIRED.
+     */
+    public CompletableFuture<Void> requestResnapshot(StreamId streamId) {
+        return callLeader(streamId, ReplicatorRpc.REQUEST_RESNAPSHOT, RESNAPSHOT_TIMEOUT)
+                .thenAccept(unused -> {});
+    }
+
+    /** Returns how many documents have a row in each table; see {@link RowCountEstimator}. Needs feature level 2. */
+    public CompletableFuture<Map<OutputTable, Long>> estimateRowCounts(StreamId streamId) {
+        return callLeader(streamId, ReplicatorRpc.ESTIMATE_ROW_COUNTS, ROW_COUNT_TIMEOUT)
+                .thenApply(counts -> Arrays.stream(counts)
+                        .collect(Collectors.toMap(ReplicatorRpc.RowCount::table, ReplicatorRpc.RowCount::count)));
+    }
+
+    private <R> CompletableFuture<R> callLeader(StreamId streamId, RpcMethod<StreamId, R> method, Duration timeout) {
+        return getStatus(streamId).thenCompose(status -> {
+            Member leader = ReplicatorRpc.listMembers(cluster, streamId).stream()
+                    .filter(member -> member.id().equals(status.leader()))
+                    .findFirst()
+                    .orElseThrow(() -> StatusReporter.createNoLeaderError(streamId));
+            return cluster.getRpc().call(leader.address(), method, streamId, timeout);
+        });
+    }
+
+    private static boolean isFromLeader(StreamStatus status) {
+        return status.leader() != null;
+    }
+}

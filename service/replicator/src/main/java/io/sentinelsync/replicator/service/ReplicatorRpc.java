@@ -1,0 +1,76 @@
+package io.sentinelsync.replicator.service;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.rpc.Lane;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rules.OutputTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+
+/** The calls between replicators and their clients. */
+final class ReplicatorRpc {
+    private static final Codec<StreamId> STREAM_ID = Codec.ofJson(StreamId.class);
+
+    /** Any member answers; only the leader's answer names a leader. */
+    static final RpcMethod<StreamId, StreamStatus> GET_STATUS =
+            new RpcMethod<>("replicator.getStatus", Lane.CONTROL, STREAM_ID, Codec.ofJson(StreamStatus.class));
+
+    static final RpcMethod<StreamId, MemberProbe> PROBE_MEMBER =
+            new RpcMethod<>("replicator.probeMember", Lane.CONTROL, STREAM_ID, Codec.ofJson(MemberProbe.class));
+
+    static final RpcMethod<StreamId, Boolean> REQUEST_RESNAPSHOT =
+            new RpcMethod<>("replicator.requestResnapshot", Lane.CONTROL, STREAM_ID, RpcMethod.ACKNOWLEDGEMENT);
+
+    /** Needs feature level 2. */
+    static final RpcMethod<StreamId, RowCount[]> ESTIMATE_ROW_COUNTS =
+            new RpcMethod<>("replicator.estimateRowCounts", Lane.BULK, STREAM_ID, Codec.ofJson(RowCount[].class));
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A member's last applied checkpoint, and whether its node can lead. Earlier releases omit {@code isDiskLow}. */
+    record MemberProbe(NodeId nodeId, long checkpointId, boolean canLead, boolean isDiskLow) {}
+
+    record RowCount(OutputTable table, long count) {}
+
+    private ReplicatorRpc() {}
+
+    /**
+     * Calls the live members of a stream. Completes with the answers so far as soon as one {@code isConclusive}, and
+     * otherwise when every call has ended. Failed calls are left out.
+     */
+    static <R> CompletableFuture<List<R>> callMembers(
+            ClusterContext cluster, StreamId streamId, RpcMethod<StreamId, R> method, Predicate<R> isConclusive) {
+        var result = new CompletableFuture<List<R>>();
+        List<R> answers = new CopyOnWriteArrayList<>();
+        CompletableFuture<?>[] calls = listMembers(cluster, streamId).stream()
+                .filter(member -> cluster.getLiveness().isAlive(member.id()))
+                .map(member -> cluster.getRpc()
+                        .call(member.address(), method, streamId, TIMEOUT)
+                        .thenAccept(answer -> {
+                            answers.add(answer);
+                            if (isConclusive.test(answer)) {
+                                result.complete(List.copyOf(answers));
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(calls).whenComplete((unused, failure) -> result.complete(List.copyOf(answers)));
+        return result;
+    }
+
+    static List<Member> listMembers(ClusterContext cluster, StreamId streamId) {
+        return cluster.getMetadata()
+                .getSnapshot()
+                .get(StreamPlacement.TABLE.getKey(streamId))
+                .map(StreamPlacement::members)
+                .orElse(List.of());
+    }
+}

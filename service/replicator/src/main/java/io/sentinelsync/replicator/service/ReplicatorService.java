@@ -1,0 +1,233 @@
+package io.sentinelsync.replicator.service;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.IngestService;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.index.RocksIndex;
+import io.sentinelsync.replicator.leader.NodeResources;
+import io.sentinelsync.replicator.leader.ReplicatorContext;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.scan.ScanService;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rocksdb.RocksStore;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.stream.feed.FeedServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's members of the streams that metadata places on it, and deletes the files of all others. */
+public final class ReplicatorService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatorService.class);
+    private static final long METADATA_GROUP_ID = 0;
+
+    private final ReplicatorContext context;
+    private final ClusterContext cluster;
+    private final FeedServer feedServer;
+    private final RocksResources rocksResources;
+    private final Map<StreamId, StreamMember> members = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService executor =
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("replicator-placement"));
+    private final AtomicBoolean isReconciliationQueued = new AtomicBoolean();
+    private final Metadata.Subscription subscription;
+
+    // Confined to the executor.
+    private final Set<StreamId> storedStreams = new HashSet<>();
+    private CompletableFuture<?> deletion = CompletableFuture.allOf();
+
+    /** Starts without waiting for any stream. The caller closes the arguments after this service. */
+    public static ReplicatorService start(
+            ClusterContext cluster,
+            Source source,
+            IngestService ingest,
+            SentinelClient sentinel,
+            FeedServer feedServer,
+            RocksResources rocksResources,
+            ReplicatorSettings settings) {
+        var resources = new NodeResources(settings);
+        ScanService scans = ScanService.start(cluster, source, settings, resources.getBlockingPool());
+        var context = new ReplicatorContext(cluster, source, ingest, sentinel, resources, scans, settings);
+        return new ReplicatorService(context, feedServer, rocksResources);
+    }
+
+    private ReplicatorService(ReplicatorContext context, FeedServer feedServer, RocksResources rocksResources) {
+        this.context = context;
+        this.feedServer = feedServer;
+        this.rocksResources = rocksResources;
+        cluster = context.cluster();
+        findStoredStreams();
+        registerHandlers(cluster.getRpc());
+        // The timer retries deletions that metadata could not confirm, and finds corrupted indexes.
+        PeriodicTasks.scheduleTask(executor, this::queueReconciliation, 1, 1, SECONDS);
+        subscription = cluster.getMetadata().subscribe(snapshot -> queueReconciliation());
+    }
+
+    @Override
+    public void close() {
+        subscription.close();
+        executor.shutdown();
+        Uninterruptibles.awaitTerminationUninterruptibly(executor);
+        List.copyOf(members.keySet()).forEach(this::closeMember);
+        context.scans().close();
+        context.resources().close();
+    }
+
+    private void registerHandlers(Rpc rpc) {
+        rpc.register(
+                ReplicatorRpc.GET_STATUS,
+                streamId -> CompletableFuture.supplyAsync(
+                        getMember(streamId)::buildStatus, context.resources().getBlockingPool()));
+        rpc.register(
+                ReplicatorRpc.REQUEST_RESNAPSHOT,
+                streamId -> getMember(streamId).requestResnapshot());
+        rpc.register(
+                ReplicatorRpc.ESTIMATE_ROW_COUNTS,
+                streamId -> CompletableFuture.supplyAsync(
+                        () -> getMember(streamId).estimateRowCounts().entrySet().stream()
+                                .map(entry -> new ReplicatorRpc.RowCount(entry.getKey(), entry.getValue()))
+                                .toArray(ReplicatorRpc.RowCount[]::new),
+                        context.resources().getBlockingPool()));
+        rpc.register(ReplicatorRpc.PROBE_MEMBER, streamId -> {
+            StreamMember member = getMember(streamId);
+            long checkpointId = member.getState().head().checkpointId();
+            return CompletableFuture.completedFuture(new ReplicatorRpc.MemberProbe(
+                    cluster.getNodeId(),
+                    checkpointId,
+                    member.canLead(),
+                    cluster.getDiskBudget().isLow()));
+        });
+    }
+
+    private StreamMember getMember(StreamId streamId) {
+        StreamMember member = members.get(streamId);
+        if (member == null) {
+            throw new ServiceException(
+                    ReplicatorError.STREAM_UNAVAILABLE,
+                    "The node %s is not a member of streamId=%s.".formatted(cluster.getNodeId(), streamId));
+        }
+        return member;
+    }
+
+    private void findStoredStreams() {
+        for (long groupId : cluster.getRaftHost().listStoredGroups()) {
+            if (groupId != METADATA_GROUP_ID) {
+                storedStreams.add(new StreamId(groupId));
+            }
+        }
+        try {
+            for (Path path : MoreFiles.listFiles(
+                    Files.createDirectories(context.settings().directory()))) {
+                String name = path.getFileName().toString();
+                if (name.matches("[1-9a-f][0-9a-f]{0,14}")) {
+                    storedStreams.add(StreamId.parse(name));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "Cannot list directory=" + context.settings().directory(), e);
+        }
+    }
+
+    private void queueReconciliation() {
+        if (isReconciliationQueued.compareAndSet(false, true) && !executor.isShutdown()) {
+            executor.execute(() -> {
+                isReconciliationQueued.set(false);
+                reconcileMembers(cluster.getMetadata().getSnapshot(), Set.of());
+            });
+        }
+    }
+
+    /**
+     * Opens and deletes members. A failure stops the node, because it is a failure of its disk.
+     *
+     * @param deletableStreams streams that were already unassigned when a linearizable read of metadata started
+     */
+    private void reconcileMembers(MetadataSnapshot metadata, Set<StreamId> deletableStreams) {
+        try {
+            Set<StreamId> unassignedStreams = new HashSet<>(storedStreams);
+            for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
+                Optional<StreamRecord> stream = metadata.get(StreamRecord.TABLE.getKey(placement.streamId()));
+                if (stream.isPresent() && placement.hasMember(cluster.getNodeId())) {
+                    unassignedStreams.remove(placement.streamId());
+                    openMemberIfAbsent(stream.get(), placement);
+                }
+            }
+            Sets.intersection(unassignedStreams, deletableStreams).forEach(this::deleteMember);
+            if (!deletableStreams.containsAll(unassignedStreams) && deletion.isDone()) {
+                // The local copy of metadata can be older than the files, for example after a restart.
+                deletion = cluster.getMetadata()
+                        .readLatest()
+                        .thenAcceptAsync(latest -> reconcileMembers(latest, unassignedStreams), executor);
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            cluster.reportFatalError(e);
+        }
+    }
+
+    private void openMemberIfAbsent(StreamRecord stream, StreamPlacement placement) throws IOException {
+        StreamMember member = members.get(stream.id());
+        if (member != null && member.isIndexCorrupted()) {
+            String message =
+                    "The document index on node %s failed a checksum and is rebuilt. Remedy: check the node's disk."
+                            .formatted(cluster.getNodeId());
+            context.recordEvent(stream.id(), Reason.of(ReplicatorError.DOCUMENT_INDEX_CORRUPTED, message));
+            closeMember(stream.id());
+        }
+        if (!members.containsKey(stream.id())) {
+            storedStreams.add(stream.id());
+            var index = new RocksIndex(
+                    rocksResources,
+                    getDirectory(stream.id()),
+                    context.resources().getBlockingPool());
+            members.put(stream.id(), StreamMember.open(context, feedServer, index, stream, placement));
+        }
+    }
+
+    private void deleteMember(StreamId streamId) {
+        closeMember(streamId);
+        cluster.getRaftHost().deleteLog(streamId.value());
+        RocksStore.deleteDirectory(getDirectory(streamId));
+        storedStreams.remove(streamId);
+        LOG.info("Deleted the log and the document index of streamId={}.", streamId);
+    }
+
+    private void closeMember(StreamId streamId) {
+        StreamMember member = members.remove(streamId);
+        if (member != null) {
+            member.close();
+        }
+    }
+
+    private Path getDirectory(StreamId streamId) {
+        return context.settings().directory().resolve(streamId.toString());
+    }
+}

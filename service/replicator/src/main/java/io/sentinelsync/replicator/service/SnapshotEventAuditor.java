@@ -1,0 +1,121 @@
+package io.sentinelsync.replicator.service;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataTable;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.stream.StreamState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives every re-snapshot its events in the history (I10). A leader records an event after its entry commits, so the
+ * event is lost if the next leader commits that entry or the node stops in between.
+ *
+ * <p>The history evicts events, so it cannot show that one is missing. Each leader therefore stores how far the history
+ * covers the stream, and the next leader records the rest. An event is recorded twice if a leader stops between the two.
+ */
+final class SnapshotEventAuditor {
+    /** The history has had the start of {@code resnapshotCount} re-snapshots and, if {@code completed}, the end of the last. */
+    record Coverage(StreamId streamId, long resnapshotCount, boolean completed) {
+        static final MetadataTable<Coverage> TABLE = new MetadataTable<>("snapshot-events", Coverage.class);
+    }
+
+    private final ClusterContext cluster;
+    private final StreamId streamId;
+    private final StreamProgress initial;
+    private final Reason snapshotReason;
+    private final Instant startTime = Instant.now();
+    private CompletableFuture<?> step = CompletableFuture.allOf();
+    private volatile boolean hasAudited;
+
+    /** {@code initial} and {@code snapshotReason} are what a leader found at its start. */
+    SnapshotEventAuditor(ClusterContext cluster, StreamId streamId, StreamProgress initial, Reason snapshotReason) {
+        this.cluster = cluster;
+        this.streamId = streamId;
+        this.initial = initial;
+        this.snapshotReason = snapshotReason;
+    }
+
+    /**
+     * Takes the next step unless one is in progress. Call it periodically, which repeats a failed step.
+     *
+     * @param committed the state after the last entry whose events this leader has recorded
+     */
+    void advanceAudit(StreamProgress committed) {
+        if (!step.isDone() || committed.state() == StreamState.RETIRED) {
+            return;
+        }
+        var coverage = new Coverage(streamId, committed.resnapshotCount(), committed.state() == StreamState.STREAMING);
+        if (!hasAudited) {
+            step = cluster.getMetadata().readLatest().thenAccept(metadata -> {
+                listMissingEvents(metadata)
+                        .forEach(event ->
+                                cluster.getEventLog().recordEvent(event.toErrorCode(), streamId, event.message()));
+                hasAudited = true;
+            });
+        } else if (!findCoverage(cluster.getMetadata().getSnapshot()).equals(Optional.of(coverage))) {
+            step = cluster.getEventLog()
+                    .flushEvents()
+                    .thenComposeAsync(unused -> cluster.getMetadata()
+                            .update((metadata, changes) -> storeCoverage(coverage, metadata, changes)));
+        }
+    }
+
+    private List<Reason> listMissingEvents(MetadataSnapshot metadata) {
+        long count = initial.resnapshotCount();
+        // Earlier releases stored no coverage.
+        Coverage coverage = findCoverage(metadata).orElse(new Coverage(streamId, count, true));
+        List<Reason> events = new ArrayList<>();
+        for (long number = coverage.resnapshotCount() + 1; number < count; number++) {
+            events.add(Reason.of(
+                    ReplicatorError.RESNAPSHOT_CAUSE_LOST,
+                    "The re-snapshot with resnapshotCount=%d has ended. Its cause is only in the log of the node that led the stream."
+                            .formatted(number)));
+        }
+        boolean lacksStart = coverage.resnapshotCount() < count;
+        List<String> codes = listEarlierCodes(metadata);
+        boolean isOpenInHistory =
+                codes.lastIndexOf(snapshotReason.code()) > codes.lastIndexOf(ReplicatorError.SNAPSHOT_COMPLETED.name());
+        // A further cause restarts a snapshot without counting as another, so only the history shows its event.
+        if (lacksStart || (initial.state() == StreamState.RESNAPSHOTTING && !isOpenInHistory)) {
+            events.add(StreamProtocol.describeResnapshot(snapshotReason));
+        }
+        if (initial.state() == StreamState.STREAMING && (lacksStart || !coverage.completed() || isOpenInHistory)) {
+            events.add(Reason.of(ReplicatorError.SNAPSHOT_COMPLETED, "The snapshot is complete and published."));
+        }
+        return events;
+    }
+
+    /** Returns the codes of the stream's events, except those that this leader has recorded. */
+    private List<String> listEarlierCodes(MetadataSnapshot metadata) {
+        return metadata.list(ClusterEvent.TABLE).stream()
+                .filter(event -> streamId.equals(event.streamId()))
+                .filter(event -> !event.nodeId().equals(cluster.getNodeId())
+                        || event.time().isBefore(startTime))
+                .map(ClusterEvent::code)
+                .toList();
+    }
+
+    private Optional<Coverage> findCoverage(MetadataSnapshot metadata) {
+        return metadata.get(Coverage.TABLE.getKey(streamId));
+    }
+
+    private static void storeCoverage(Coverage coverage, MetadataSnapshot metadata, MetadataChanges changes) {
+        changes.put(Coverage.TABLE.getKey(coverage.streamId()), coverage);
+        metadata.list(Coverage.TABLE).stream()
+                .map(Coverage::streamId)
+                .filter(id -> metadata.get(StreamRecord.TABLE.getKey(id)).isEmpty())
+                .forEach(id -> changes.remove(Coverage.TABLE.getKey(id)));
+    }
+}

@@ -1,0 +1,161 @@
+package io.sentinelsync.replicator.service;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.index.RocksIndex;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StorageLag;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.replicator.protocol.StreamHealth;
+import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.stream.StreamState;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one member's {@link StreamStatus} from its applied state. Thread-safe. */
+final class StatusReporter {
+    private static final int MAX_LISTED_REJECTIONS = 100;
+    private static final double MIN_FRACTION_FOR_ESTIMATE = 0.002;
+
+    private record ProgressSample(double fraction, long nanos) {}
+
+    private final StreamId streamId;
+    private final NodeId nodeId;
+    private final RocksIndex index;
+    private @Nullable ProgressSample firstSample;
+
+    @GuardedBy("this")
+    private @Nullable Long ownCursorSinceNanos;
+
+    StatusReporter(StreamId streamId, NodeId nodeId, RocksIndex index) {
+        this.streamId = streamId;
+        this.nodeId = nodeId;
+        this.index = index;
+    }
+
+    static ServiceException createNoLeaderError(StreamId streamId) {
+        return new ServiceException(ReplicatorError.STREAM_UNAVAILABLE, """
+                No member leads streamId=%s, so clients stay at the last checkpoint and their edits are not confirmed. \
+                Remedy, if no leader is elected within seconds: start a majority of the stream's members.\
+                """.formatted(streamId));
+    }
+
+    static StreamStatus createUnavailableStatus(StreamId streamId) {
+        Reason reason = Reason.fromFailure(createNoLeaderError(streamId));
+        var counters = new StreamStatus.Counters(0, 0, 0, 0, 0);
+        return new StreamStatus(
+                streamId,
+                null,
+                StreamState.STALLED,
+                reason.code(),
+                reason.message(),
+                0,
+                0,
+                "",
+                0,
+                0,
+                0,
+                false,
+                0,
+                null,
+                0,
+                List.of(),
+                counters);
+    }
+
+    /** Reads the index. */
+    StreamStatus buildStatus(
+            AppliedState applied,
+            boolean isLeader,
+            StreamHealth health,
+            boolean readsSpools,
+            StorageLag storageLag,
+            long logBytes) {
+        StreamProgress progress = applied.progress();
+        ScanPlan plan = ScanPlan.readFrom(index);
+        Reason stall = health.stall();
+        StreamState state = progress.state();
+        Reason reason = state == StreamState.STREAMING ? new Reason("", "") : plan.reason();
+        if (state == StreamState.RETIRED) {
+            reason = StreamProtocol.RETIREMENT;
+        } else if (stall != null) {
+            state = StreamState.STALLED;
+            reason = stall;
+        } else if (state == StreamState.STREAMING && storageLag.awaitedState() != null) {
+            state = storageLag.awaitedState();
+            reason = storageLag.describeLag();
+        }
+        return new StreamStatus(
+                streamId,
+                isLeader ? nodeId : null,
+                state,
+                reason.code(),
+                reason.message(),
+                progress.checkpointId(),
+                progress.resnapshotCount(),
+                plan.reason().code() + ": " + plan.reason().message(),
+                NANOSECONDS.toMillis(health.lagNanos()),
+                NANOSECONDS.toMillis(storageLag.lagNanos()),
+                NANOSECONDS.toMillis(health.tokenAgeNanos()),
+                readsSpools,
+                measureOwnCursorMillis(isLeader && !readsSpools),
+                estimateProgress(plan, applied.head().hasIncompleteSnapshot()),
+                progress.rejectedDocumentCount(),
+                progress.rejectedDocumentCount() == 0 ? List.of() : listRejectedDocuments(),
+                new StreamStatus.Counters(
+                        progress.changeCount(),
+                        progress.operationCount(),
+                        applied.head().position().index(),
+                        logBytes,
+                        index.getDiskBytes()));
+    }
+
+    private synchronized long measureOwnCursorMillis(boolean usesOwnCursor) {
+        long nowNanos = System.nanoTime();
+        ownCursorSinceNanos = usesOwnCursor ? Objects.requireNonNullElse(ownCursorSinceNanos, nowNanos) : null;
+        return ownCursorSinceNanos == null ? 0 : NANOSECONDS.toMillis(nowNanos - ownCursorSinceNanos);
+    }
+
+    /** Extrapolates from the progress since the first status request during this snapshot. */
+    private synchronized StreamStatus.@Nullable SnapshotProgress estimateProgress(ScanPlan plan, boolean isIncomplete) {
+        if (!isIncomplete) {
+            firstSample = null;
+            return null;
+        }
+        var sample = new ProgressSample(plan.estimateCompletedFraction(), System.nanoTime());
+        if (firstSample == null || sample.fraction() < firstSample.fraction()) {
+            firstSample = sample;
+        }
+        double gained = sample.fraction() - firstSample.fraction();
+        Long remainingSeconds = null;
+        if (gained >= MIN_FRACTION_FOR_ESTIMATE) {
+            double remainingNanos = (sample.nanos() - firstSample.nanos()) * (1 - sample.fraction()) / gained;
+            remainingSeconds = NANOSECONDS.toSeconds((long) remainingNanos);
+        }
+        return new StreamStatus.SnapshotProgress(
+                plan.scannedDocumentCount(), plan.scannedBytes(), sample.fraction(), remainingSeconds);
+    }
+
+    private List<StreamStatus.RejectedDocument> listRejectedDocuments() {
+        return index
+                .readRange(IndexKeys.REJECTIONS_START, IndexKeys.REJECTIONS_END, MAX_LISTED_REJECTIONS)
+                .entrySet()
+                .stream()
+                .map(entry -> new StreamStatus.RejectedDocument(
+                        IndexKeys.decodeCollection(entry.getKey()),
+                        IndexKeys.decodeDocumentKey(entry.getKey()).toString(),
+                        IndexRecords.decodeRejection(entry.getValue())))
+                .toList();
+    }
+}

@@ -1,0 +1,269 @@
+package io.sentinelsync.replicator.service;
+
+import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.cluster.Liveness;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.core.trace.TracePoint;
+import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.index.RocksIndex;
+import io.sentinelsync.replicator.index.RowCountEstimator;
+import io.sentinelsync.replicator.leader.ReplicatorContext;
+import io.sentinelsync.replicator.leader.StreamLeader;
+import io.sentinelsync.replicator.leader.StreamSource;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.LogFeedSource;
+import io.sentinelsync.replicator.log.LogRetention;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StorageLag;
+import io.sentinelsync.replicator.log.StorageLagTracker;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.replicator.log.StreamStateMachine;
+import io.sentinelsync.replicator.protocol.StreamHealth;
+import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import io.sentinelsync.stream.feed.FeedPublisher;
+import io.sentinelsync.stream.feed.FeedServer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** This node's member of one stream: its document index, log and feeds, and a {@link LeaderTerm} while it leads. */
+final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
+    private final ReplicatorContext context;
+    private final StreamRecord stream;
+    private final RocksIndex index;
+    private final StreamStateMachine stateMachine;
+    private final StatusReporter statusReporter;
+    private final Supplier<StreamSource> source;
+    private final FeedPublisher publisher;
+    private final StorageLagTracker storageLag;
+    private final ScheduledThreadPoolExecutor executor;
+    private volatile @Nullable ReplicatedLog log;
+    private volatile @Nullable LeaderTerm term;
+    private boolean isLeader;
+
+    static StreamMember open(
+            ReplicatorContext context,
+            FeedServer feedServer,
+            RocksIndex index,
+            StreamRecord stream,
+            StreamPlacement placement) {
+        StreamMember member;
+        try {
+            member = new StreamMember(context, feedServer, index, stream);
+        } catch (RuntimeException e) {
+            index.close();
+            throw e;
+        }
+        try {
+            member.log = placement.openLog(
+                    context.cluster().getRaftHost(), context.cluster().getNodeId(), member.stateMachine);
+        } catch (RuntimeException e) {
+            member.close();
+            throw e;
+        }
+        // A follower compiles the rules now so that a takeover does not wait for it. A leader reports any failure.
+        member.executor.submit(member.source::get);
+        member.executor.execute(member::startTermIfLeader);
+        return member;
+    }
+
+    private StreamMember(ReplicatorContext context, FeedServer feedServer, RocksIndex index, StreamRecord stream) {
+        this.context = context;
+        this.stream = stream;
+        this.index = index;
+        ReplicatorSettings settings = context.settings();
+        long maxLogBytes = Longs.min(
+                settings.maxLogBytes(),
+                settings.diskQuotaBytes() / 2,
+                context.cluster().getDiskBudget().getMaxLogBytes());
+        stateMachine =
+                new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
+        statusReporter = new StatusReporter(stream.id(), context.cluster().getNodeId(), index);
+        source = Suppliers.memoize(() -> new StreamSource(context, stream));
+        executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + stream.id()));
+        storageLag = new StorageLagTracker(stateMachine.getFeedHead(), System.nanoTime());
+        publisher = feedServer.addStream(
+                stream.id(), new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log)));
+    }
+
+    AppliedState getState() {
+        return stateMachine.getState();
+    }
+
+    /** Reads the index, so it must not be called on an I/O thread. */
+    StreamStatus buildStatus() {
+        LeaderTerm current = term;
+        ReplicatedLog openLog = log;
+        // The lag is measured second, so that it covers the end of a snapshot that the state shows.
+        AppliedState state = getState();
+        return statusReporter.buildStatus(
+                state,
+                current != null,
+                current != null
+                        ? current.getHealth()
+                        : correctHealth(StreamHealth.INITIAL.withStall(
+                                Reason.fromFailure(StatusReporter.createNoLeaderError(stream.id())))),
+                current != null && current.usesSpools(),
+                measureStorageLag(),
+                openLog == null ? 0 : openLog.getLogBytes());
+    }
+
+    /** Replaces the times of {@code measured} by those of the stream's distance from the head. */
+    StreamHealth correctHealth(StreamHealth measured) {
+        StreamProgress progress = getState().progress();
+        return progress.state() == StreamState.RETIRED
+                ? measured
+                : HeadTimeline.readFrom(context.cluster().getMetadata().getSnapshot())
+                        .correctHealth(measured, progress.highestCounter(), System.currentTimeMillis());
+    }
+
+    /** Blocks. Only the leader answers, because the index of a follower can be far behind or empty. */
+    Map<OutputTable, Long> estimateRowCounts() {
+        if (term == null) {
+            throw StatusReporter.createNoLeaderError(stream.id());
+        }
+        return RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes);
+    }
+
+    CompletableFuture<Boolean> requestResnapshot() {
+        return CompletableFuture.allOf()
+                .thenComposeAsync(
+                        unused -> Optional.ofNullable(term)
+                                .orElseThrow(() -> StatusReporter.createNoLeaderError(stream.id()))
+                                .requestResnapshot(),
+                        executor);
+    }
+
+    StreamLeader createLeader(ReplicatedLog openLog) {
+        return new StreamLeader(context, stream, source.get(), openLog, stateMachine, index, executor);
+    }
+
+    /** Call it before a leader starts. */
+    SnapshotEventAuditor createEventAuditor() {
+        return new SnapshotEventAuditor(
+                context.cluster(),
+                stream.id(),
+                getState().progress(),
+                ScanPlan.readFrom(index).reason());
+    }
+
+    long getIndexBytes() {
+        return index.getDiskBytes();
+    }
+
+    boolean isIndexCorrupted() {
+        return index.isCorrupted();
+    }
+
+    StorageLag measureStorageLag() {
+        return storageLag.measureLag(listLogReaders(), System.nanoTime());
+    }
+
+    boolean isRetentionExhausted() {
+        return stateMachine.getRetention().isNearlyExhausted(listLogReaders(), getLogShareBytes());
+    }
+
+    @Override
+    public void publishEntry(FeedEntry entry) {
+        if (term != null) {
+            TraceLog trace = context.cluster().getTraceLog();
+            entry.requests()
+                    .forEach(request ->
+                            trace.recordEvent(TracePoint.COMMITTED, request.nonce(), request.checkpointId()));
+        }
+        publisher.publishEntry(entry);
+        storageLag.recordEntry(entry, System.nanoTime());
+    }
+
+    @Override
+    public void resetHead(StreamHead head) {
+        publisher.resetHead(head);
+        storageLag.resetHead(head, System.nanoTime());
+    }
+
+    @Override
+    public List<LogRetention.LogReader> listLogReaders() {
+        Liveness liveness = context.cluster().getLiveness();
+        // A node with no partitions reports Long.MAX_VALUE, and must not count as a surviving copy.
+        return context.cluster().getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.STORAGE))
+                .map(node -> new LogRetention.LogReader(
+                        publisher.getStorageProgress(node.id()),
+                        liveness.isAlive(node.id()),
+                        node.failed() || (node.needsReplacement() && !liveness.isAlive(node.id()))))
+                .filter(reader -> reader.progress().flushedIndex() != Long.MAX_VALUE)
+                .toList();
+    }
+
+    @Override
+    public boolean hasDiskSpace() {
+        return !context.cluster().getDiskBudget().isExhausted();
+    }
+
+    @Override
+    public long getLogShareBytes() {
+        return context.cluster().getDiskBudget().getLogShareBytes((int)
+                context.cluster().getMetadata().getSnapshot().list(StreamPlacement.TABLE).stream()
+                        .filter(placement ->
+                                placement.hasMember(context.cluster().getNodeId()))
+                        .count());
+    }
+
+    @Override
+    public boolean canLead() {
+        return context.source().isReachable()
+                && !context.cluster().getDiskBudget().isLow();
+    }
+
+    @Override
+    public void onLeadershipChanged(boolean isNowLeader) {
+        executor.execute(() -> {
+            LeaderTerm ended = term;
+            if (ended != null) {
+                term = null;
+                ended.close();
+            }
+            isLeader = isNowLeader;
+            startTermIfLeader();
+        });
+    }
+
+    /** Keeps the files of the log and the index. */
+    @Override
+    public void close() {
+        ReplicatedLog openLog = log;
+        if (openLog != null) {
+            openLog.close();
+        }
+        onLeadershipChanged(false);
+        executor.shutdown();
+        Uninterruptibles.awaitTerminationUninterruptibly(executor);
+        publisher.close();
+        stateMachine.close();
+    }
+
+    /** Leadership can begin before {@code openLog} returns, so both events lead here. */
+    private void startTermIfLeader() {
+        ReplicatedLog openLog = log;
+        if (isLeader && openLog != null && term == null) {
+            term = new LeaderTerm(context, this, stream, openLog, executor);
+        }
+    }
+}

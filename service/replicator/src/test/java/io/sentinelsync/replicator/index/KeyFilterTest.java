@@ -1,0 +1,121 @@
+package io.sentinelsync.replicator.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rocksdb.RocksBatch;
+import io.sentinelsync.rocksdb.RocksFamily;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rocksdb.RocksStore;
+import io.sentinelsync.source.DocumentKey;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyFilterTest {
+    private final RocksResources resources = new RocksResources(64 << 20);
+    private RocksStore store;
+    private KeyFilter filter;
+
+    @BeforeEach
+    void openStore(@TempDir Path directory) {
+        store = RocksStore.open(resources, directory, List.of());
+        filter = new KeyFilter(store, RocksFamily.DEFAULT, Runnable::run, 1 << 20);
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+        resources.close();
+    }
+
+    @Test
+    void rejectsMostAbsentKeysOnceMissesHaveCausedScan() {
+        writeKeys(0, 120_000);
+        assertThat(countAcceptedKeys(-1000, 0)).isEqualTo(1000);
+
+        recordMisses(2);
+        writeKeys(120_000, 130_000);
+
+        assertThat(countAcceptedKeys(0, 130_000)).isEqualTo(130_000);
+        assertThat(countAcceptedKeys(-1000, 0)).isLessThan(30);
+    }
+
+    @Test
+    void replacesSaturatedFilter() {
+        recordMisses(1);
+        writeKeys(0, 400_000);
+        assertThat(countAcceptedKeys(-1000, 0)).isGreaterThan(300);
+
+        recordMisses(6);
+
+        assertThat(countAcceptedKeys(-1000, 0)).isLessThan(30);
+    }
+
+    @Test
+    void acceptsKeysThatAreWrittenDuringScan() {
+        writeKeys(-30_000, 0);
+        int keyCount = 0;
+        for (int round = 0; round < 5; round++) {
+            CompletableFuture<Void> scans = CompletableFuture.runAsync(() -> recordMisses(2));
+            for (; !scans.isDone(); keyCount++) {
+                writeKeys(keyCount, keyCount + 1);
+            }
+            scans.join();
+
+            assertThat(countAcceptedKeys(0, keyCount)).isEqualTo(keyCount);
+        }
+    }
+
+    @Test
+    void largeCollectionWithoutMissesTakesNoMemoryFromAnother() {
+        filter = new KeyFilter(store, RocksFamily.DEFAULT, Runnable::run, 130_000);
+        writeKeys(IntStream.range(0, 400_000).mapToObj(number -> createKey("cold", number)));
+        writeKeys(0, 20_000);
+        store.flush();
+
+        recordMisses(1);
+
+        assertThat(countAcceptedKeys(-1000, 0)).isLessThan(30);
+        assertThat(filter.mightContain(createKey("cold", 1))).isTrue();
+    }
+
+    private void recordMisses(int checkCount) {
+        IntStream.range(0, checkCount * KeyFilter.MISSES_PER_CHECK)
+                .forEach(unused -> filter.recordMiss(createKey("hot", -1)));
+    }
+
+    private long countAcceptedKeys(int start, int end) {
+        return createKeys(start, end).filter(filter::mightContain).count();
+    }
+
+    private void writeKeys(int start, int end) {
+        writeKeys(createKeys(start, end));
+    }
+
+    private void writeKeys(Stream<Bytes> keys) {
+        List<IndexChange> changes =
+                keys.map(key -> new IndexChange(key, Bytes.EMPTY)).toList();
+        try (RocksBatch batch = store.createBatch()) {
+            changes.forEach(
+                    change -> batch.put(RocksFamily.DEFAULT, change.key().toArray(), new byte[0]));
+            filter.commitBatch(batch, changes);
+        }
+    }
+
+    private static Stream<Bytes> createKeys(int start, int end) {
+        return IntStream.range(start, end).mapToObj(number -> createKey("hot", number));
+    }
+
+    private static Bytes createKey(String collection, int number) {
+        return IndexKeys.encodeDocumentKey(
+                collection, new DocumentKey(Bytes.wrap(Longs.toByteArray(Integer.toUnsignedLong(number)))));
+    }
+}

@@ -1,0 +1,110 @@
+package io.sentinelsync.replicator.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.index.Row;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.Operation;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SequencerTest {
+    private static final Stamp.CheckpointRequest REQUEST = new Stamp.CheckpointRequest("default", 1, 2);
+    private static final IndexReader EMPTY_INDEX = new IndexReader() {
+        @Override
+        public Bytes readValue(Bytes key) {
+            return null;
+        }
+
+        @Override
+        public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
+            return new TreeMap<>();
+        }
+    };
+
+    private final Sequencer sequencer =
+            new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX, 0));
+
+    @BeforeEach
+    void publishFirstCheckpoint() {
+        observeSentinel(10);
+        sequencer.createCheckpoint(0);
+    }
+
+    @Test
+    void defersCheckpointAndAnswerUntilCounterCoversEveryOperation() {
+        List<Row> rows = List.of(new Row("bucket", Bytes.fromUtf8("key"), Bytes.fromUtf8("{}"), 1));
+        var document = new EvaluatedDocument("orders", Bytes.fromUtf8("key"), rows, IndexRecords.encodeRows(rows), 1);
+        for (int count = 0; count < 65_537; count++) {
+            sequencer.applyChange(document);
+        }
+
+        observeSentinel(11, REQUEST);
+        assertThat(sequencer.createCheckpoint(0)).isFalse();
+        assertThat(sequencer.finishEntry(0, null).requests()).isEmpty();
+
+        observeSentinel(12);
+        assertThat(sequencer.createCheckpoint(0)).isTrue();
+        assertThat(sequencer.finishEntry(0, null).requests())
+                .containsExactly(new ObservedRequest(1, 2, CheckpointIds.fromCounter(11)));
+    }
+
+    @Test
+    void neverAnswersWithIdAtOrBelowFloorOfRuleSet() {
+        long floorCheckpointId = CheckpointIds.fromCounter(11);
+
+        observeSentinel(11, REQUEST);
+        assertThat(sequencer.createCheckpoint(floorCheckpointId)).isFalse();
+        observeSentinel(12);
+        assertThat(sequencer.createCheckpoint(floorCheckpointId)).isTrue();
+
+        assertThat(sequencer.finishEntry(0, null).requests()).isEmpty();
+    }
+
+    @Test
+    void givesDifferentBucketChecksumsToReorderedWrites() {
+        assertThat(computeBucketChecksum("open", "closed")).isNotEqualTo(computeBucketChecksum("closed", "open"));
+        assertThat(computeBucketChecksum("open", "closed")).isEqualTo(computeBucketChecksum("open", "closed"));
+    }
+
+    @Test
+    void logsRowOfManyBucketsOnce() {
+        String content = "x".repeat(10_000);
+        sequencer.applyChange(createDocument(content, "first", "second", "third"));
+
+        assertThat(sequencer.finishEntry(0, null).encode().length()).isLessThan(2 * content.length());
+    }
+
+    private static int computeBucketChecksum(String... contents) {
+        var newSequencer = new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX, 0));
+        List.of(contents).forEach(content -> newSequencer.applyChange(createDocument(content, "bucket")));
+        return newSequencer.finishEntry(0, null).operations().stream()
+                .mapToInt(Operation::checksum)
+                .sum();
+    }
+
+    private static EvaluatedDocument createDocument(String content, String... buckets) {
+        Bytes key = Bytes.fromUtf8("key");
+        Bytes data = Bytes.fromUtf8(content);
+        List<Row> rows = Stream.of(buckets)
+                .map(bucket -> new Row(bucket, key, data, data.computeHash()))
+                .toList();
+        return new EvaluatedDocument("orders", key, rows, IndexRecords.encodeRows(rows), 1);
+    }
+
+    private void observeSentinel(long counter, Stamp.CheckpointRequest... requests) {
+        sequencer.observeSentinel(new SentinelDocument(1, counter, counter, List.of(), List.of(requests)));
+    }
+}

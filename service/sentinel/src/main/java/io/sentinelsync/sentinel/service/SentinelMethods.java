@@ -1,0 +1,55 @@
+package io.sentinelsync.sentinel.service;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.Lane;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.Stamp.Barrier;
+import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
+import java.time.Duration;
+import java.util.List;
+
+/** The RPC methods of the sentinel writer. */
+final class SentinelMethods {
+    private static final int FORMAT_VERSION = 1;
+
+    /** Completes when the source has acknowledged bumps that carry all the stamps, with the time that this took. */
+    static final RpcMethod<List<Stamp>, Duration> SUBMIT = new RpcMethod<>(
+            "sentinel.submit",
+            Lane.CONTROL,
+            new Codec<>(
+                    (stamps, writer) -> writer.writeByte(FORMAT_VERSION).writeList(stamps, SentinelMethods::writeStamp),
+                    reader -> reader.checkVersion("sentinel submission", FORMAT_VERSION)
+                            .readList(SentinelMethods::readStamp)),
+            new Codec<>(
+                    (time, writer) -> writer.writeVarLong(time.toNanos()),
+                    reader -> Duration.ofNanos(reader.readVarLong())));
+
+    /** Like {@link #SUBMIT}, to the standby, for stamps that the writer has not acknowledged in time. Needs feature level 2. */
+    static final RpcMethod<List<Stamp>, Duration> SUBMIT_OVERDUE =
+            new RpcMethod<>("sentinel.submitOverdue", Lane.CONTROL, SUBMIT.requestCodec(), SUBMIT.responseCodec());
+
+    /** Returns whether the node can write to the source. */
+    static final RpcMethod<Boolean, Boolean> HEARTBEAT =
+            new RpcMethod<>("sentinel.heartbeat", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
+
+    private SentinelMethods() {}
+
+    private static void writeStamp(Stamp stamp, BinaryWriter writer) {
+        writer.writeBoolean(stamp instanceof Barrier);
+        if (stamp instanceof Barrier barrier) {
+            writer.writeLong(barrier.streamId().value()).writeLong(barrier.nonce());
+        } else if (stamp instanceof CheckpointRequest request) {
+            writer.writeString(request.ruleSet()).writeLong(request.userKey()).writeLong(request.nonce());
+        }
+    }
+
+    private static Stamp readStamp(BinaryReader reader) {
+        return reader.readBoolean()
+                ? new Barrier(new StreamId(reader.readLong()), reader.readLong())
+                : new CheckpointRequest(reader.readString(), reader.readLong(), reader.readLong());
+    }
+}

@@ -1,0 +1,348 @@
+package io.sentinelsync.sentinel.service;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Gauge;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ConfirmationStage;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.SpoolPlacement;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TracePoint;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.protocol.BumpScheduler;
+import io.sentinelsync.sentinel.protocol.SentinelOwner;
+import io.sentinelsync.sentinel.protocol.WriterRouter;
+import io.sentinelsync.sentinel.protocol.WriterRouter.Submission;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.function.Function;
+
+/** Sends this node's stamps to the sentinel writer, and acts as the writer for any node that selects it. */
+public final class SentinelService implements SentinelClient, SentinelStatus, AutoCloseable {
+    /** Heartbeats detect failures. This timeout only ends a call whose response was lost. */
+    private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterContext context;
+    private final SentinelSettings settings;
+    private final SentinelStore store;
+    private final SourceViews views;
+    private final DatabaseGuard database;
+    private final OwnershipGuard guard;
+    private final SourceProbe probe;
+    private final SentinelUpdater updater;
+    private final SentinelWriter writer;
+    private final SentinelWriter standby;
+    private final DeliveryTimer deliveryTimer;
+
+    /** Guarded by its own monitor, which is never held during a call. */
+    private final WriterRouter router;
+
+    private final Metadata.Subscription subscription;
+    private final ScheduledFuture<?> heartbeatTask;
+    private final ExecutorService viewPool =
+            Executors.newFixedThreadPool(2, DaemonThreads.createFactory("sentinel-view-%d"));
+
+    private SentinelService(
+            ClusterContext context,
+            SentinelStore store,
+            SourceAddress address,
+            DataLossCheck dataLossCheck,
+            SentinelSettings settings) {
+        this.context = context;
+        this.settings = settings;
+        Metadata metadata = context.getMetadata();
+        this.store = store;
+        views = new SourceViews(context, store, address, viewPool);
+        database = new DatabaseGuard(context, store, address, views, dataLossCheck);
+        guard = new OwnershipGuard(
+                store, metadata, context.getEventLog(), new SentinelOwner(context.getClusterId()), database);
+        updater = createUpdater();
+        writer = startWriter(updater, new BumpScheduler(settings.getMinBumpInterval(), settings.maxStampsPerBump()));
+        standby = startWriter(createUpdater(), settings.createStandbyScheduler());
+        deliveryTimer = new DeliveryTimer(ConfirmationStage.DELIVERY.registerTimer(context.getMeterRegistry()));
+        router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
+        Gauge.builder(
+                        "sentinelsync.sentinel.epoch",
+                        () -> SentinelEpoch.readFrom(metadata.getSnapshot()).epoch())
+                .register(context.getMeterRegistry());
+        Rpc rpc = context.getRpc();
+        rpc.register(SentinelMethods.SUBMIT, stamps -> submitUnlessRefused(writer, stamps));
+        rpc.register(SentinelMethods.SUBMIT_OVERDUE, stamps -> submitUnlessRefused(standby, stamps));
+        rpc.register(
+                SentinelMethods.HEARTBEAT,
+                request -> CompletableFuture.completedFuture(writer.isHealthy() && isSourceUsable()));
+        subscription = metadata.subscribe(this::updateCandidates);
+        long intervalNanos = settings.heartbeatInterval().toNanos();
+        heartbeatTask = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(), this::sendHeartbeats, intervalNanos, intervalNanos, NANOSECONDS);
+        probe = new SourceProbe(context, guard, database, this);
+    }
+
+    /** Blocks for a few seconds at most, and only if the metadata does not record {@code address}. */
+    public static SentinelService start(
+            ClusterContext context,
+            SentinelStore store,
+            SourceAddress address,
+            DataLossCheck dataLossCheck,
+            SentinelSettings settings) {
+        var service = new SentinelService(context, store, address, dataLossCheck, settings);
+        service.probe.start();
+        return service;
+    }
+
+    /** Returns a view of {@code source} that is unreachable, and fails every call, while this node is refused. */
+    public Source guardSource(Source source) {
+        return new GuardedSource(guard, this::isSourceUsable).createProxy(Source.class, source);
+    }
+
+    public SourceCommands createSourceCommands() {
+        return new SourceCommands(context, views);
+    }
+
+    @Override
+    public void requestBarrier(StreamId streamId, long nonce) {
+        addStamp(new Stamp.Barrier(streamId, nonce));
+    }
+
+    @Override
+    public void requestCheckpoint(String ruleSet, long userKey, long nonce) {
+        context.getTraceLog().recordEvent(TracePoint.REQUESTED, nonce, userKey);
+        addStamp(new Stamp.CheckpointRequest(ruleSet, userKey, nonce));
+    }
+
+    @Override
+    public void reportDamage(long epoch, String reason) {
+        updater.reportDamage(epoch, reason);
+    }
+
+    @Override
+    public CompletableFuture<?> fenceStream(StreamId streamId) {
+        return context.getMetadata().update((snapshot, changes) -> {
+            if (snapshot.isEnabled(FeatureLevel.LEVEL_3)
+                    && SentinelEpoch.readFrom(snapshot)
+                            .findMaxCheckpointId(streamId)
+                            .isEmpty()) {
+                SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes);
+            }
+        });
+    }
+
+    @Override
+    public void recordDelivery(Stamp stamp, long fetchedAtNanos) {
+        deliveryTimer.recordDelivery(stamp, fetchedAtNanos);
+    }
+
+    @Override
+    public Optional<ServiceException> findRefusal() {
+        return guard.findRefusal();
+    }
+
+    @Override
+    public Optional<ServiceException> findSourceProblem() {
+        return guard.findOwnerRefusal().or(this::findAccessFailure).or(database::findMismatch);
+    }
+
+    /**
+     * A cluster that has never written a sentinel may be about to be refused, so it awaits its first read. An outage
+     * of the source, a rejected password or a hold does not make a node unready, because it can still serve clients.
+     */
+    @Override
+    public boolean isReady() {
+        return (hasEpoch() || !guard.isFirstReadPending())
+                && guard.findOwnerRefusal().isEmpty()
+                && (database.findMismatch().isEmpty()
+                        || (database.isUndecided() && guard.findReadFailure().isPresent()));
+    }
+
+    /** Throws the {@link #findRefusal refusal}, if any. Blocks. */
+    public void checkOwnership() {
+        if (store.isReachable() && (!hasEpoch() || guard.findRefusal().isPresent())) {
+            guard.refreshState();
+        }
+        guard.throwIfRefused();
+    }
+
+    /**
+     * Makes this cluster the owner of the source, and returns a new epoch above {@code exported}, the sentinel and the
+     * clock. Every stream re-snapshots. Blocks for a few seconds.
+     *
+     * @param isForced whether to proceed although another cluster is writing the sentinel
+     */
+    public SentinelEpoch takeOverSource(SentinelEpoch exported, boolean isForced) {
+        // While another cluster owns the source, a node of a new cluster cannot show that its address is equivalent.
+        if (database.isUndecided()) {
+            database.claimNewCluster();
+        }
+        return new SourceTakeover(store, context.getMetadata(), context.getEventLog(), guard)
+                .takeOverSource(exported, isForced);
+    }
+
+    /** Returns the node to which this node sends its stamps. */
+    public NodeId getWriter() {
+        return applyToRouter(WriterRouter::getWriter);
+    }
+
+    @Override
+    public long getBumpCount() {
+        return writer.getBumpCount();
+    }
+
+    @Override
+    public void close() {
+        heartbeatTask.cancel(false);
+        probe.close();
+        viewPool.shutdownNow();
+        subscription.close();
+        writer.close();
+        standby.close();
+    }
+
+    private SentinelUpdater createUpdater() {
+        return new SentinelUpdater(store, context.getMetadata(), context.getEventLog(), guard, InstantSource.system());
+    }
+
+    private SentinelWriter startWriter(SentinelUpdater ownUpdater, BumpScheduler scheduler) {
+        return new SentinelWriter(
+                ownUpdater, scheduler, context.getEventLog(), context.getMeterRegistry(), context.getTraceLog());
+    }
+
+    /** A refusal makes the sender select another writer at once. */
+    private CompletableFuture<Duration> submitUnlessRefused(SentinelWriter target, List<Stamp> stamps) {
+        return guard.findRefusal()
+                .<CompletableFuture<Duration>>map(CompletableFuture::failedFuture)
+                .orElseGet(() -> target.submitStamps(stamps));
+    }
+
+    private boolean isSourceUsable() {
+        return store.isReachable()
+                && guard.findRefusal().isEmpty()
+                && findAccessFailure().isEmpty();
+    }
+
+    /** The driver's heartbeats do not authenticate, so only a read shows a wrong password. */
+    private Optional<ServiceException> findAccessFailure() {
+        return guard.findReadFailure()
+                .filter(failure -> SourceException.hasKind(failure, SourceException.Kind.MISCONFIGURED));
+    }
+
+    private boolean hasEpoch() {
+        return SentinelEpoch.readFrom(context.getMetadata().getSnapshot()).epoch() > 0;
+    }
+
+    private void addStamp(Stamp stamp) {
+        long nowNanos = System.nanoTime();
+        Submission submission = applyToRouter(state -> state.addStamp(stamp, nowNanos));
+        CompletableFuture<Duration> acknowledgement = sendSubmission(submission);
+        deliveryTimer.recordSubmission(stamp, nowNanos, acknowledgement);
+        acknowledgement.thenRun(() -> {
+            synchronized (router) {
+                router.recordLatency(System.nanoTime() - nowNanos);
+            }
+        });
+        if (stamp instanceof Stamp.CheckpointRequest && hasStandby()) {
+            scheduleStandby(stamp);
+        }
+    }
+
+    private boolean hasStandby() {
+        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        // The first write of an epoch takes several steps, in which a second writer would only compete.
+        return settings.getMaxStandbyBumps() > 0
+                && metadata.isEnabled(FeatureLevel.LEVEL_2)
+                && SentinelEpoch.readFrom(metadata).installed();
+    }
+
+    private void scheduleStandby(Stamp stamp) {
+        Runnable submitIfOverdue = () -> applyToRouter(state -> state.selectStandby(stamp))
+                .ifPresent(overdue ->
+                        callNode(overdue.writer(), SentinelMethods.SUBMIT_OVERDUE, overdue.stamps(), SUBMIT_TIMEOUT));
+        try {
+            context.getRpc()
+                    .getEventLoops()
+                    .schedule(submitIfOverdue, applyToRouter(WriterRouter::getOverdueNanos), NANOSECONDS);
+        } catch (RejectedExecutionException e) {
+            // The node is stopping.
+        }
+    }
+
+    private void updateCandidates(MetadataSnapshot snapshot) {
+        SpoolPlacement spools = SpoolPlacement.readFrom(snapshot);
+        // Replicators need a route to the source anyway. A spool's node has the busiest network and collector.
+        Comparator<NodeRecord> writerOrder = Comparator.comparing((NodeRecord node) -> !node.acceptsPlacement())
+                .thenComparing(node -> !node.hasRole(Role.REPLICATOR))
+                .thenComparing(node -> spools.hasMember(node.id()))
+                .thenComparing(NodeRecord::id);
+        List<NodeId> nodes = snapshot.list(NodeRecord.TABLE).stream()
+                .sorted(writerOrder)
+                .map(NodeRecord::id)
+                .toList();
+        applyToRouter(state -> state.setCandidates(nodes)).ifPresent(this::sendSubmission);
+    }
+
+    private CompletableFuture<Duration> sendSubmission(Submission submission) {
+        return callNode(submission.writer(), SentinelMethods.SUBMIT, submission.stamps(), SUBMIT_TIMEOUT)
+                .whenComplete((result, failure) -> {
+                    if (failure == null) {
+                        synchronized (router) {
+                            router.acknowledgeStamps(submission.stamps());
+                        }
+                    } else {
+                        applyToRouter(state -> state.suspectNode(submission.writer()))
+                                .ifPresent(this::sendSubmission);
+                    }
+                });
+    }
+
+    private void sendHeartbeats() {
+        for (NodeId node : applyToRouter(state -> state.startHeartbeats(System.nanoTime()))) {
+            callNode(node, SentinelMethods.HEARTBEAT, true, settings.heartbeatTimeout())
+                    .exceptionally(failure -> false)
+                    .thenAccept(isHealthy -> applyToRouter(state -> state.completeHeartbeat(node, isHealthy))
+                            .ifPresent(this::sendSubmission));
+        }
+    }
+
+    private <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        Rpc rpc = context.getRpc();
+        // Any node can write, so this one stands in for a node that has just left the cluster.
+        Address address = context.getMetadata()
+                .getSnapshot()
+                .get(NodeRecord.TABLE.getKey(node))
+                .filter(record -> !node.equals(context.getNodeId()))
+                .map(NodeRecord::address)
+                .orElse(rpc.getAddress());
+        return rpc.call(address, method, request, timeout);
+    }
+
+    private <T> T applyToRouter(Function<WriterRouter, T> operation) {
+        synchronized (router) {
+            return operation.apply(router);
+        }
+    }
+}

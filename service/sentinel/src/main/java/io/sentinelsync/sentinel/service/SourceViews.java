@@ -1,0 +1,80 @@
+package io.sentinelsync.sentinel.service;
+
+import io.sentinelsync.cluster.Broadcast;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.rpc.Lane;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.protocol.SentinelOwner;
+import io.sentinelsync.sentinel.protocol.SourceView;
+import io.sentinelsync.source.SentinelStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Exchanges {@link SourceView}s between the nodes. Thread-safe. */
+final class SourceViews {
+    /** The request is whether to read the sentinel. Earlier releases do not answer, which every caller allows for. */
+    private static final RpcMethod<Boolean, SourceView> GET_VIEW = new RpcMethod<>(
+            "sentinel.getSourceView", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SourceView.class));
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final ClusterContext context;
+    private final SourceAddress address;
+
+    SourceViews(ClusterContext context, SentinelStore store, SourceAddress address, Executor blockingPool) {
+        this.context = context;
+        this.address = address;
+        context.getRpc()
+                .register(
+                        GET_VIEW,
+                        shouldRead -> CompletableFuture.supplyAsync(
+                                () -> new SourceView(address, shouldRead ? findOwnId(store.readSentinel()) : null),
+                                blockingPool));
+    }
+
+    /** Returns the addresses of this node and of the peers that answer. Blocks. */
+    NavigableMap<NodeId, SourceView> collectAddresses() {
+        return collectViews(false, null);
+    }
+
+    /** Returns the view of this node, which has read {@code sentinel}, and those of the peers whose reads succeed. Blocks. */
+    NavigableMap<NodeId, SourceView> collectSentinels(@Nullable Bytes sentinel) {
+        return collectViews(true, findOwnId(sentinel));
+    }
+
+    /** Returns the ID of {@code sentinel} if this cluster wrote it, otherwise null. */
+    @Nullable
+    SentinelId findOwnId(@Nullable Bytes sentinel) {
+        SentinelEpoch epoch = SentinelEpoch.readFrom(context.getMetadata().getSnapshot());
+        return SentinelDocument.parse(sentinel) instanceof SentinelDocument document
+                        && document.epoch() <= epoch.epoch()
+                        && document.counter() <= epoch.ceiling()
+                        && new SentinelOwner(context.getClusterId())
+                                .findRefusal(sentinel, epoch)
+                                .isEmpty()
+                ? document.getId()
+                : null;
+    }
+
+    private NavigableMap<NodeId, SourceView> collectViews(boolean shouldRead, @Nullable SentinelId ownId) {
+        List<NodeRecord> peers = context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(node -> !node.id().equals(context.getNodeId()) && (!shouldRead || node.holdsData()))
+                .toList();
+        NavigableMap<NodeId, SourceView> views = Broadcast.callLiveNodes(context, peers, GET_VIEW, shouldRead, TIMEOUT)
+                .join();
+        views.put(context.getNodeId(), new SourceView(address, ownId));
+        return views;
+    }
+}

@@ -1,0 +1,214 @@
+package io.sentinelsync.sentinel.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+import static org.awaitility.Awaitility.await;
+
+import io.sentinelsync.cluster.FakeClusterContext;
+import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.SpoolPlacement;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three services with real RPC, on a sentinel and metadata in memory. */
+class SentinelServiceTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final FakeSentinelStore.Database database = new FakeSentinelStore.Database();
+    private final FakeMetadata metadata = new FakeMetadata();
+    private final CompletableFuture<Boolean> faultEnd = new CompletableFuture<>();
+    private volatile boolean usesLiveness;
+    private final List<Node> nodes = Stream.of("a", "b", "c").map(Node::new).toList();
+    private final Node preferredWriter = nodes.get(0);
+    private final Node requester = nodes.get(2);
+
+    @AfterEach
+    void closeNodes() {
+        faultEnd.complete(true);
+        nodes.forEach(Node::stopNode);
+    }
+
+    @Test
+    void mergesRequestsOfAllNodesIntoFewBumps() {
+        int requestCount = 6000;
+        for (int nonce = 0; nonce < requestCount; nonce++) {
+            nodes.get(nonce % nodes.size()).service.requestCheckpoint("default", 1, nonce);
+        }
+
+        await().atMost(TIMEOUT).until(() -> getWrittenNonces().size() == requestCount);
+        assertThat(database.getEvents())
+                .hasSizeLessThan(requestCount / 2)
+                .allMatch(event -> event.requests().size() <= 1024);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stopped", "paused", "sourceUnreachable", "writesRejected"})
+    void resendsStampToAnotherNodeWhenWriterFails(String fault) {
+        // Level 1 has no standby, so only the change of the writer can deliver the stamps.
+        metadata.update((snapshot, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_1));
+        injectFault(fault);
+
+        confirmRequest(2);
+        confirmRequest(3);
+
+        assertThat(requester.service.getWriter()).isNotEqualTo(preferredWriter.id);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"paused", "sourceUnreachable", "writesRejected"})
+    void replacesFailedWriterAlthoughStandbyWritesItsStamps(String fault) {
+        injectFault(fault);
+
+        confirmRequest(2);
+
+        await().atMost(TIMEOUT).until(() -> !requester.service.getWriter().equals(preferredWriter.id));
+    }
+
+    private void injectFault(String fault) {
+        confirmRequest(1);
+        switch (fault) {
+            case "stopped" -> preferredWriter.stopNode();
+            case "paused" -> preferredWriter.rpc.getEventLoops().forEach(loop -> loop.execute(faultEnd::join));
+            case "sourceUnreachable" -> {
+                preferredWriter.store.beforeWrite = faultEnd::join;
+                preferredWriter.store.reachable = false;
+            }
+            default -> preferredWriter.store.beforeWrite = SentinelServiceTest::failWrite;
+        }
+    }
+
+    @Test
+    void standbyWritesStampWhileHealthyWriterAwaitsItsBump() {
+        confirmRequest(1);
+        preferredWriter.store.beforeWrite = faultEnd::join;
+
+        confirmRequest(2);
+
+        assertThat(requester.service.getWriter()).isEqualTo(preferredWriter.id);
+    }
+
+    @Test
+    void prefersWriterWithoutSpool() {
+        var spool = new Member(preferredWriter.id, preferredWriter.rpc.getAddress());
+        metadata.update(
+                (snapshot, changes) -> changes.put(SpoolPlacement.KEY, new SpoolPlacement(List.of(spool), List.of())));
+
+        await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(nodes.get(1).id));
+    }
+
+    @Test
+    void returnsToPreferredWriterAfterSourceOutage() {
+        nodes.forEach(node -> node.store.beforeWrite = SentinelServiceTest::failWrite);
+        requester.service.requestCheckpoint("default", 1, 1);
+        await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(requester.id));
+
+        nodes.forEach(node -> node.store.beforeWrite = () -> {});
+
+        await().atMost(TIMEOUT)
+                .until(() -> getWrittenNonces().contains(1L)
+                        && requester.service.getWriter().equals(preferredWriter.id));
+    }
+
+    @Test
+    void keepsEpochWhenBumpsApplyWithoutAcknowledgement() {
+        nodes.forEach(node -> node.store.afterBump = SentinelServiceTest::failWrite);
+        confirmRequest(1);
+        nodes.forEach(node -> node.store.afterBump = () -> {});
+
+        confirmRequest(2);
+
+        assertThat(database.getLastEvent().epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesNodeThatMissesSentinelWhichItsPeersRead() {
+        confirmRequest(1);
+        usesLiveness = true;
+        // The node's host name now resolves to an empty server.
+        var emptyDatabase = new FakeSentinelStore.Database();
+        preferredWriter.store.database = emptyDatabase;
+
+        confirmRequest(2);
+        await().atMost(TIMEOUT)
+                .until(() -> preferredWriter.service.findSourceProblem().isPresent());
+
+        assertThat(preferredWriter.service.findSourceProblem().orElseThrow())
+                .hasMessageContaining("nodes=[b, c] read it");
+        confirmRequest(3);
+        assertThat(database.getLastEvent().epoch()).isEqualTo(1);
+        assertThat(emptyDatabase.getSentinel()).isNull();
+
+        preferredWriter.store.database = database;
+        await().atMost(TIMEOUT)
+                .until(() -> preferredWriter.service.findRefusal().isEmpty());
+    }
+
+    private void confirmRequest(long nonce) {
+        requester.service.requestCheckpoint("default", 1, nonce);
+        await().atMost(TIMEOUT).until(() -> getWrittenNonces().contains(nonce));
+    }
+
+    private Set<Long> getWrittenNonces() {
+        return database.getEvents().stream()
+                .flatMap(event -> event.requests().stream())
+                .map(Stamp.CheckpointRequest::nonce)
+                .collect(Collectors.toSet());
+    }
+
+    private static void failWrite() {
+        throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "Injected failure.");
+    }
+
+    private final class Node {
+        private final NodeId id;
+        private final Rpc rpc;
+        private final FakeSentinelStore store = new FakeSentinelStore(database);
+        private final SentinelService service;
+
+        Node(String name) {
+            id = new NodeId(name);
+            var context = new FakeClusterContext(
+                    id,
+                    metadata,
+                    nodeId -> usesLiveness
+                            || Assertions.<Boolean>fail("The sentinel service must use its own heartbeats"),
+                    false,
+                    code -> {},
+                    failure -> fail("A fatal error was reported", failure));
+            rpc = context.getRpc();
+            NodeRecord record = NodeRecord.createActive(id, rpc.getAddress(), "zone", Set.of(Role.values()));
+            metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
+            service = SentinelService.start(
+                    context,
+                    store,
+                    new SourceAddress(List.of("source"), "app"),
+                    Optional::empty,
+                    SentinelSettings.createDefault());
+        }
+
+        void stopNode() {
+            service.close();
+            rpc.close();
+        }
+    }
+}

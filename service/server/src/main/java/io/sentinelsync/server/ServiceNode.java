@@ -1,0 +1,187 @@
+package io.sentinelsync.server;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.node.ClusterNode;
+import io.sentinelsync.control.migration.EmptySourceCheck;
+import io.sentinelsync.control.migration.MigrationController;
+import io.sentinelsync.control.migration.RuleSets;
+import io.sentinelsync.control.migration.StreamComparison;
+import io.sentinelsync.control.migration.UserSampler;
+import io.sentinelsync.control.status.HealthMonitor;
+import io.sentinelsync.control.status.NodeMetrics;
+import io.sentinelsync.control.status.NodeReporter;
+import io.sentinelsync.control.status.StallSampler;
+import io.sentinelsync.control.status.StatusCollector;
+import io.sentinelsync.control.verify.VerificationService;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.service.ConnectionRebalancer;
+import io.sentinelsync.gateway.service.GatewayService;
+import io.sentinelsync.ingest.IngestService;
+import io.sentinelsync.replicator.service.HeadSampler;
+import io.sentinelsync.replicator.service.ReplicatorService;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.service.SentinelService;
+import io.sentinelsync.server.admin.AdminRouter;
+import io.sentinelsync.server.admin.AdminRoutes;
+import io.sentinelsync.server.admin.AdminServer;
+import io.sentinelsync.server.config.NodeConfig;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.mongo.MongoSource;
+import io.sentinelsync.storage.service.PartitionController;
+import io.sentinelsync.storage.service.StorageAdmin;
+import io.sentinelsync.storage.service.StorageClient;
+import io.sentinelsync.storage.service.StorageService;
+import io.sentinelsync.stream.feed.FeedClient;
+import io.sentinelsync.stream.feed.FeedServer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: starts its services in dependency order and stops them in reverse. */
+public final class ServiceNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ServiceNode.class);
+
+    private final Deque<AutoCloseable> services = new ArrayDeque<>();
+
+    private ServiceNode() {}
+
+    /** Blocks until the node has joined its cluster. {@code onFatalError} must end the process. */
+    public static ServiceNode start(NodeConfig config, Consumer<Throwable> onFatalError) {
+        var node = new ServiceNode();
+        node.startServices(config, onFatalError);
+        return node;
+    }
+
+    /** Hands over tablets and leadership, then stops. */
+    @Override
+    public void close() {
+        while (!services.isEmpty()) {
+            try {
+                services.pop().close();
+            } catch (Exception e) {
+                LOG.warn("A service failed to stop", e);
+            }
+        }
+    }
+
+    private void startServices(NodeConfig config, Consumer<Throwable> onFatalError) {
+        addService(new ReserveFile(config.cluster().dataDirectory()));
+        PrometheusMeterRegistry meters =
+                NodeMetrics.createRegistry(config.cluster().dataDirectory());
+        var router = new AdminRouter(config.admin().tokens(), config.admin().readOnlyTokens());
+        var routes = new AdminRoutes(router);
+        routes.addProcessRoutes(meters);
+        addService(new AdminServer(config.admin().listen(), config.admin().tls(), router));
+
+        Source unguardedSource = addService(MongoSource.connect(config.source()));
+        RocksResources rocks = addService(new RocksResources(config.cacheBytes()));
+        Rpc rpc = addService(Rpc.start(config.rpc()));
+        rpc.exportMeters(meters);
+        ClusterNode cluster = addService(ClusterNode.start(config.cluster(), rpc, meters, onFatalError));
+        Future<?> compactionLimit = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(),
+                () -> rocks.limitCompactions(cluster.getDiskBudget().getSpareBytes()),
+                0,
+                200,
+                TimeUnit.MILLISECONDS);
+        addService(() -> compactionLimit.cancel(false));
+        FeedClient feeds = addService(FeedClient.start(cluster));
+        SentinelService sentinel = addService(SentinelService.start(
+                cluster,
+                unguardedSource,
+                SourceAddress.fromSettings(config.source()),
+                new EmptySourceCheck(cluster, unguardedSource),
+                config.sentinel()));
+        Source source = sentinel.guardSource(unguardedSource);
+        if (config.cluster().roles().contains(Role.STORAGE)) {
+            addService(StorageService.start(cluster, feeds, rocks, config.storage()));
+        }
+        if (config.cluster().roles().contains(Role.REPLICATOR)) {
+            IngestService ingest = addService(new IngestService(
+                    cluster,
+                    source,
+                    sentinel,
+                    config.ingest(),
+                    config.replicator().getIngestIntervals()));
+            addService(ReplicatorService.start(
+                    cluster,
+                    source,
+                    ingest,
+                    sentinel,
+                    addService(FeedServer.start(cluster)),
+                    rocks,
+                    config.replicator()));
+        }
+        addService(new HeadSampler(cluster, source));
+        addService(PartitionController.start(cluster, feeds, config.storage()));
+        var buckets = new StorageClient(cluster);
+        addService(new MigrationController(
+                cluster,
+                feeds,
+                new StreamComparison(cluster, feeds, buckets, config.source().database())));
+        GatewayService gateway = config.gateway() == null
+                ? null
+                : addService(GatewayService.start(cluster, feeds, buckets, sentinel, config.gateway()));
+        var userSampler = new UserSampler(cluster);
+        userSampler.registerGateway(gateway);
+        NodeReporter reporter = addService(new NodeReporter(cluster, config.createProfile(), gateway, sentinel));
+        if (gateway != null) {
+            addService(new ConnectionRebalancer(cluster, gateway, reporter::isReady));
+        }
+        addService(() -> CompletableFuture.allOf(
+                        cluster.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
+                .join());
+
+        addService(cluster.getMetadata().subscribe(metadata -> {
+            if (metadata.get(NodeRecord.TABLE.getKey(cluster.getNodeId())).isEmpty()) {
+                onFatalError.accept(
+                        new ServiceException(ClusterError.NODE_REMOVED, "It was removed from the cluster."));
+            }
+        }));
+
+        var storage = new StorageAdmin(cluster, feeds, config.storage());
+        var status = new StatusCollector(cluster, storage, unguardedSource, config.sourceRetention());
+        addService(new HealthMonitor(cluster, status));
+        routes.addStatusRoutes(cluster, status, sentinel);
+        routes.addRuleSetRoutes(
+                new RuleSets(
+                        cluster.getMetadata(),
+                        cluster.getEventLog(),
+                        userSampler::sampleUsers,
+                        config.source().database()),
+                status,
+                sentinel);
+        routes.addStreamRoutes(cluster, storage);
+        routes.addVerificationRoutes(
+                cluster,
+                addService(new VerificationService(
+                        cluster,
+                        feeds,
+                        source,
+                        config.source().database(),
+                        rocks,
+                        config.cluster().dataDirectory().resolve("verify"))));
+        routes.addClusterRoutes(cluster, sentinel);
+        routes.addProbeRoutes(reporter);
+        var stallSampler = new StallSampler(cluster.getTraceLog());
+        router.addRoute(
+                "GET /admin/trace", request -> stallSampler.readTrace(Long.parseLong(request.getParameter("from"))));
+        router.markComplete();
+    }
+
+    private <T extends AutoCloseable> T addService(T service) {
+        services.push(service);
+        return service;
+    }
+}

@@ -1,0 +1,219 @@
+package io.sentinelsync.server.admin;
+
+import com.google.common.io.Resources;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.PausedStreams;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.node.Membership;
+import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.migration.MigrationCommand;
+import io.sentinelsync.control.migration.RuleSetState;
+import io.sentinelsync.control.migration.RuleSets;
+import io.sentinelsync.control.status.ClusterStatus;
+import io.sentinelsync.control.status.NodeReporter;
+import io.sentinelsync.control.status.StatusCollector;
+import io.sentinelsync.control.verify.VerificationService;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.replicator.service.ReplicatorClient;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.service.SentinelService;
+import io.sentinelsync.sentinel.service.SourceCommands;
+import io.sentinelsync.server.admin.AdminRouter.Response;
+import io.sentinelsync.storage.service.StorageAdmin;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The routes of the admin port, which docs/admin-api.md describes. */
+public final class AdminRoutes {
+    record TakeoverOptions(boolean force) {}
+
+    record SourceMove(String to) {}
+
+    record ResnapshotConfirmation(String database) {}
+
+    private final AdminRouter router;
+
+    public AdminRoutes(AdminRouter router) {
+        this.router = router;
+    }
+
+    /** Adds the routes that work before the node has joined. */
+    public void addProcessRoutes(PrometheusMeterRegistry meters) {
+        router.addPublicRoute("GET /probes/liveness", request -> Map.of("alive", true));
+        router.addRoute(
+                "GET /metrics",
+                request -> new Response(200, "text/plain; version=0.0.4", Bytes.fromUtf8(meters.scrape())));
+        addDashboardFile("", "index.html", "text/html");
+        addDashboardFile("dashboard.css", "dashboard.css", "text/css");
+        List.of("dashboard.js", "chart.js", "dom.js", "status.js", "table.js", "user.js")
+                .forEach(name -> addDashboardFile(name, name, "text/javascript"));
+    }
+
+    public void addProbeRoutes(NodeReporter reporter) {
+        router.addPublicRoute("GET /probes/readiness", request -> {
+            Optional.ofNullable(request.parameters().get("readyNodes"))
+                    .map(Integer::parseUnsignedInt)
+                    .ifPresent(reporter::recordReadyNodeCount);
+            boolean isReady = reporter.isReady();
+            return Response.fromJson(isReady ? 200 : 503, Map.of("ready", isReady));
+        });
+        router.addPublicRoute("GET /probes/startup", request -> Map.of("started", true));
+    }
+
+    public void addStatusRoutes(ClusterContext cluster, StatusCollector status, SentinelService sentinel) {
+        router.addRoute("GET /admin/status", request -> status.collectStatus(sentinel.getWriter()));
+        router.addRoute("GET /admin/load", request -> status.collectLoadHistory());
+        router.addRoute(
+                "GET /admin/events",
+                request -> cluster.getMetadata().getSnapshot().list(ClusterEvent.TABLE));
+        router.addRoute("GET /admin/clients", request -> status.inspectUser(request.getParameter("user")));
+    }
+
+    public void addRuleSetRoutes(RuleSets ruleSets, StatusCollector status, SentinelService sentinel) {
+        router.addRoute("PUT /admin/rule-sets/:name", request -> {
+            sentinel.checkOwnership();
+            String name = request.getParameter("name");
+            int connectionCount = status.collectStatus(null).streams().stream()
+                    .filter(stream -> stream.ruleSet().equals(name))
+                    .mapToInt(ClusterStatus.StreamView::connectionCount)
+                    .sum();
+            return ruleSets.deployRules(name, request.decodeBody(RuleSets.DeployRequest.class), connectionCount);
+        });
+        router.addRoute(
+                "POST /admin/rule-sets/:name/migration",
+                request -> ruleSets.controlMigration(
+                        request.getParameter("name"), request.decodeBody(MigrationCommand.class)));
+        router.addCommand("DELETE /admin/rule-sets/:name", request -> {
+            ruleSets.deleteRuleSet(request.getParameter("name"));
+        });
+    }
+
+    public void addStreamRoutes(ClusterContext cluster, StorageAdmin storage) {
+        router.addRoute("GET /admin/streams/:stream", request -> getStream(cluster, request));
+        router.addRoute("POST /admin/streams/:stream/resnapshot", request -> {
+            StreamRecord stream = getStream(cluster, request);
+            new ReplicatorClient(cluster).requestResnapshot(stream.id()).join();
+            return describeResult(stream, "Requested a re-snapshot. `status` shows its progress.");
+        });
+        router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(cluster, request, true));
+        router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(cluster, request, false));
+        router.addCommand(
+                "POST /admin/streams/:stream/expire-history",
+                request ->
+                        storage.expireHistory(getStream(cluster, request).id()).join());
+    }
+
+    private static Map<String, String> setPaused(ClusterContext cluster, AdminRequest request, boolean shouldPause) {
+        StreamRecord stream = getStream(cluster, request);
+        var wasPaused = new AtomicBoolean();
+        cluster.getMetadata()
+                .update((metadata, changes) -> {
+                    wasPaused.set(PausedStreams.isPaused(metadata, stream.id()));
+                    PausedStreams.setPaused(metadata, changes, stream.id(), shouldPause);
+                })
+                .join();
+        if (wasPaused.get() == shouldPause) {
+            return describeResult(
+                    stream, "Nothing changed, because it was %s paused.".formatted(shouldPause ? "already" : "not"));
+        }
+        return describeResult(
+                stream,
+                shouldPause
+                        ? "Paused it until `stream resume %s`. `status` shows how long it can wait."
+                                .formatted(stream.id())
+                        : "Resumed it.");
+    }
+
+    private static Map<String, String> describeResult(StreamRecord stream, String result) {
+        return Map.of(
+                "message",
+                "Stream %s (%s, version %d): %s".formatted(stream.id(), stream.ruleSet(), stream.version(), result));
+    }
+
+    public void addVerificationRoutes(ClusterContext cluster, VerificationService verification) {
+        router.addRoute(
+                "POST /admin/streams/:stream/verify",
+                request -> verification.startVerification(
+                        getStream(cluster, request),
+                        request.body().length() > 0
+                                && request.decodeBody(VerificationService.Options.class)
+                                        .replicasOnly()));
+        router.addRoute(
+                "GET /admin/verifications/:id",
+                request -> verification
+                        .findReport(request.getParameter("id"))
+                        .orElseThrow(() -> new ServiceException(
+                                ServerError.NOT_FOUND,
+                                "This node's last verification is not id=" + request.getParameter("id"))));
+    }
+
+    public void addClusterRoutes(ClusterContext cluster, SentinelService sentinel) {
+        var restore = new MetadataRestore(cluster, sentinel);
+        Metadata metadata = cluster.getMetadata();
+        Map.of("activate", NodeLifecycle.ACTIVE, "drain", NodeLifecycle.DRAINING, "remove", NodeLifecycle.REMOVING)
+                .forEach((action, lifecycle) -> router.addCommand("POST /admin/nodes/:node/" + action, request -> {
+                    var nodeId = new NodeId(request.getParameter("node"));
+                    Membership.setLifecycle(metadata, nodeId, lifecycle).join();
+                    cluster.getEventLog()
+                            .recordEvent(
+                                    ServerError.NODE_LIFECYCLE_CHANGED,
+                                    null,
+                                    "An operator set nodeId=%s to %s.".formatted(nodeId, lifecycle));
+                }));
+        router.addRoute(
+                "GET /admin/metadata", request -> new Response(200, "application/json", restore.createExport()));
+        router.addRoute(
+                "PUT /admin/metadata", request -> Map.of("restoredRuleSets", restore.restoreExport(request.body())));
+        SourceCommands source = sentinel.createSourceCommands();
+        router.addRoute(
+                "POST /admin/source/move",
+                request -> Map.of(
+                        "message",
+                        source.moveSource(request.decodeBody(SourceMove.class).to())));
+        router.addRoute(
+                "POST /admin/source/confirm-resnapshot",
+                request -> Map.of(
+                        "message",
+                        source.confirmResnapshot(
+                                request.decodeBody(ResnapshotConfirmation.class).database())));
+        router.addRoute(
+                "POST /admin/take-over",
+                request -> sentinel.takeOverSource(
+                        SentinelEpoch.NONE,
+                        request.body().length() > 0
+                                && request.decodeBody(TakeoverOptions.class).force()));
+    }
+
+    /** Resolves the parameter {@code stream}: a stream ID, or a rule set's name for its active stream. */
+    private static StreamRecord getStream(ClusterContext cluster, AdminRequest request) {
+        String name = request.getParameter("stream");
+        MetadataSnapshot metadata = cluster.getMetadata().readLatest().join();
+        return metadata.get(StreamRecord.TABLE.getKey(name))
+                .or(() -> RuleSetState.findIn(metadata, name).map(RuleSetState::active))
+                .orElseThrow(() -> new ServiceException(
+                        ServerError.NOT_FOUND, "\"%s\" is neither a stream ID nor a rule set.".formatted(name)));
+    }
+
+    private void addDashboardFile(String path, String fileName, String mediaType) {
+        try {
+            var response = new Response(
+                    200,
+                    mediaType + "; charset=utf-8",
+                    Bytes.wrap(Resources.toByteArray(Resources.getResource("dashboard/" + fileName))));
+            router.addPublicRoute("GET /" + path, request -> response);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,361 @@
+package io.sentinelsync.server.config;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.ClusterSettings;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.status.CertificateExpiry;
+import io.sentinelsync.control.status.NodeProfile;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.MemoryBudget;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.Urls;
+import io.sentinelsync.core.YamlHints;
+import io.sentinelsync.gateway.GatewaySettings;
+import io.sentinelsync.gateway.TokenSettings;
+import io.sentinelsync.gateway.auth.KeyChecks;
+import io.sentinelsync.ingest.IngestSettings;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.rpc.RpcSettings;
+import io.sentinelsync.rpc.TlsFiles;
+import io.sentinelsync.sentinel.service.SentinelSettings;
+import io.sentinelsync.source.SourceSettings;
+import io.sentinelsync.storage.StorageSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+
+/**
+ * The validated configuration of one node.
+ *
+ * @param cacheBytes the native memory of all RocksDB databases
+ * @param gateway null without the gateway role
+ */
+public record NodeConfig(
+        ClusterSettings cluster,
+        RpcSettings rpc,
+        long cacheBytes,
+        SourceSettings source,
+        Optional<Duration> sourceRetention,
+        SentinelSettings sentinel,
+        IngestSettings ingest,
+        ReplicatorSettings replicator,
+        StorageSettings storage,
+        @Nullable GatewaySettings gateway,
+        AdminSettings admin,
+        LogSettings log) {
+    public NodeProfile createProfile() {
+        Address listen = admin().listen();
+        Address address = listen.toSocketAddress().getAddress().isAnyLocalAddress()
+                ? new Address(rpc().advertise().host(), listen.port())
+                : listen;
+        return new NodeProfile(
+                cluster().dataDirectory(),
+                (admin().tls() == null ? "http://" : "https://") + address,
+                admin().minFreeDiskPercent(),
+                Stream.of(
+                                CertificateExpiry.readFiles("cluster", rpc().tls()),
+                                CertificateExpiry.readFiles("admin", admin().tls()),
+                                CertificateExpiry.readFiles(
+                                        "gateway",
+                                        gateway() == null ? null : gateway().tls()))
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    private static final int MIN_TOKEN_LENGTH = 16;
+    private static final long MIN_CACHE_BYTES = 1 << 20;
+    private static final int DEFAULT_MIN_FREE_DISK_PERCENT = 15;
+
+    /** {@code tokens} has {@code admin.token} and, during a rotation, {@code admin.previous_token}. */
+    public record AdminSettings(
+            Address listen,
+            @Nullable TlsFiles tls,
+            List<String> tokens,
+            List<String> readOnlyTokens,
+            int minFreeDiskPercent) {
+        @Override
+        public String toString() {
+            return "AdminSettings[listen=%s]".formatted(listen);
+        }
+    }
+
+    public record LogSettings(Level level, boolean json) {}
+
+    /** Reads {@code file} and substitutes {@code ${NAME}} from {@code environment}. */
+    public static NodeConfig readFile(Path file, Map<String, String> environment) throws IOException {
+        ConfigSection root = ConfigSection.createRoot(file.toString(), loadYaml(file), environment);
+        Map<String, ConfigSection> sections = Maps.toMap(
+                List.of(
+                        "node",
+                        "cluster",
+                        "source",
+                        "sentinel",
+                        "ingest",
+                        "replicator",
+                        "storage",
+                        "gateway",
+                        "admin",
+                        "log"),
+                root::getSection);
+        root.checkOwnKeys();
+        Function<String, ConfigSection> sectionLookup = name -> requireNonNull(sections.get(name));
+        NodeConfig config = readSections(sectionLookup);
+        root.checkAllKeys();
+        checkPortsDiffer(config, sectionLookup);
+        return config;
+    }
+
+    private static @Nullable Object loadYaml(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return new Load(LoadSettings.builder().build()).loadFromInputStream(input);
+        } catch (MarkedYamlEngineException e) {
+            // The exception's own message quotes the line, which can hold a secret.
+            throw new ServiceException(
+                    ServerError.INVALID_CONFIG,
+                    "%s:%d: %s"
+                            .formatted(
+                                    file,
+                                    e.getProblemMark()
+                                            .map(mark -> mark.getLine() + 1)
+                                            .orElse(1),
+                                    e.getProblem()
+                                            + YamlHints.describeIrregularSpace(
+                                                    new String(Files.readAllBytes(file), StandardCharsets.UTF_8))));
+        } catch (YamlEngineException e) {
+            throw new ServiceException(ServerError.INVALID_CONFIG, "%s: %s".formatted(file, e.getMessage()), e);
+        }
+    }
+
+    private static NodeConfig readSections(Function<String, ConfigSection> sections) {
+        ConfigSection node = sections.apply("node");
+        ConfigSection source = sections.apply("source");
+        RpcSettings rpc = readRpc(sections.apply("cluster"));
+        ClusterSettings cluster = readCluster(node, sections.apply("cluster"), rpc.advertise());
+        String database = source.getValue("database", String.class);
+        ConfigSection gatewaySection = sections.apply("gateway");
+        boolean isGateway = cluster.roles().contains(Role.GATEWAY);
+        GatewaySettings gateway = isGateway || !gatewaySection.isEmpty() ? readGateway(gatewaySection, database) : null;
+        long cacheBytes = node.findValue("cache_bytes", long.class).orElse(MemoryBudget.ROCKSDB_CACHE.getBytes());
+        if (cacheBytes < MIN_CACHE_BYTES) {
+            throw node.createError("cache_bytes", "Expected at least 1MiB.");
+        }
+        return new NodeConfig(
+                cluster,
+                rpc,
+                cacheBytes,
+                source.overrideDefaults(SourceSettings.createDefault(source.getValue("uri", String.class), database)),
+                source.findValue("retention", Duration.class),
+                sections.apply("sentinel").overrideDefaults(SentinelSettings.createDefault()),
+                sections.apply("ingest")
+                        .overrideDefaults(
+                                IngestSettings.createDefault(
+                                        cluster.dataDirectory().resolve("spool"), database),
+                                "directory",
+                                "database"),
+                sections.apply("replicator")
+                        .overrideDefaults(
+                                ReplicatorSettings.createDefault(
+                                        cluster.dataDirectory().resolve("index"), database),
+                                "directory",
+                                "database"),
+                sections.apply("storage")
+                        .overrideDefaults(
+                                StorageSettings.createDefault(
+                                        cluster.dataDirectory().resolve("storage")),
+                                "directory"),
+                isGateway ? gateway : null,
+                readAdmin(sections.apply("admin")),
+                sections.apply("log").overrideDefaults(new LogSettings(Level.INFO, false)));
+    }
+
+    private static ClusterSettings readCluster(ConfigSection node, ConfigSection cluster, Address address) {
+        NodeId nodeId = readNodeId(node);
+        List<Role> roles = node.getValues("roles", Role.class);
+        List<Member> founders = cluster.getSections("founders").stream()
+                .map(founder -> new Member(readNodeId(founder), founder.getValue("address", Address.class)))
+                .toList();
+        var defaults = new ClusterSettings(
+                nodeId,
+                node.getValue("data_directory", Path.class),
+                node.findValue("zone", String.class)
+                        .filter(zone -> !zone.isEmpty())
+                        .orElse(ClusterSettings.DEFAULT_ZONE),
+                roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles),
+                founders.isEmpty() ? List.of(new Member(nodeId, address)) : founders,
+                ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT,
+                ClusterSettings.DEFAULT_SETTLE_TIME);
+        return cluster.overrideDefaults(defaults, "nodeId", "dataDirectory", "zone", "roles", "founders");
+    }
+
+    private static RpcSettings readRpc(ConfigSection cluster) {
+        Address listen = cluster.getValue("listen", Address.class);
+        InetAddress listenHost = resolveListenHost(cluster, listen);
+        TlsFiles tls = readTls(cluster, true);
+        Address advertise = listenHost.isAnyLocalAddress()
+                ? cluster.getValue("advertise", Address.class)
+                : cluster.findValue("advertise", Address.class).orElse(listen);
+        if (tls == null && !listenHost.isLoopbackAddress()) {
+            throw cluster.createError(
+                    "tls",
+                    "Mutual TLS is required because listen=%s is not loopback. Remedy: create the files with `sentinel-sync certificates`."
+                            .formatted(listen));
+        }
+        return cluster.overrideDefaults(
+                new RpcSettings(
+                        listen, advertise, tls, Math.max(2, Runtime.getRuntime().availableProcessors() / 4)),
+                "tls");
+    }
+
+    private static GatewaySettings readGateway(ConfigSection gateway, String database) {
+        List<String> inlineKeys = gateway.getJsonValues("inline_keys");
+        List<URI> jwksUrls = gateway.getValues("jwks_urls", URI.class);
+        if (inlineKeys.isEmpty() && jwksUrls.isEmpty()) {
+            throw gateway.createMissingKeyError("jwks_urls", "inline_keys");
+        }
+        gateway.checkValues("inline_keys", inlineKeys, KeyChecks::checkInlineKey);
+        gateway.checkValues("jwks_urls", jwksUrls, KeyChecks::checkJwksUrl);
+        boolean allowsPlainText =
+                gateway.findValue("allow_plain_text_jwks", boolean.class).orElse(false);
+        if (!allowsPlainText && jwksUrls.stream().anyMatch(Urls::isPlainTextBeyondLoopback)) {
+            throw gateway.createError(
+                    "jwks_urls",
+                    "A URL beyond loopback has the scheme http, so anyone on its network path could substitute keys and issue tokens. Remedy: use https, or set gateway.allow_plain_text_jwks: true if the network encrypts the traffic.");
+        }
+        return gateway.overrideDefaults(
+                GatewaySettings.createDefault(
+                        gateway.getValue("listen", Address.class),
+                        readTls(gateway, false),
+                        database,
+                        new TokenSettings(
+                                inlineKeys, jwksUrls, gateway.getValues("issuers", String.class), allowsPlainText)),
+                "tls",
+                "database",
+                "tokens");
+    }
+
+    private static AdminSettings readAdmin(ConfigSection admin) {
+        List<String> tokens = Stream.concat(
+                        Stream.of(readToken(admin, "token")), findToken(admin, "previous_token").stream())
+                .toList();
+        List<String> readOnlyTokens =
+                findToken(admin, "read_only_token").stream().toList();
+        if (readOnlyTokens.stream().anyMatch(tokens::contains)) {
+            throw admin.createError(
+                    "read_only_token", "Expected a value that differs from the tokens with full access.");
+        }
+        Address listen = admin.getValue("listen", Address.class);
+        TlsFiles tls = readTls(admin, false);
+        boolean allowsPlainText =
+                admin.findValue("allow_plain_text", boolean.class).orElse(false);
+        if (tls == null && !allowsPlainText && !resolveListenHost(admin, listen).isLoopbackAddress()) {
+            throw admin.createError(
+                    "tls",
+                    "TLS is required because listen=%s is not loopback and requests carry admin.token. Remedy: configure a certificate and key, or set admin.allow_plain_text: true if the network encrypts the traffic."
+                            .formatted(listen));
+        }
+        int minFreeDiskPercent =
+                admin.findValue("min_free_disk_percent", int.class).orElse(DEFAULT_MIN_FREE_DISK_PERCENT);
+        if (minFreeDiskPercent < 0 || minFreeDiskPercent > 100) {
+            throw admin.createError("min_free_disk_percent", "Expected a value from 0 to 100.");
+        }
+        return new AdminSettings(listen, tls, tokens, readOnlyTokens, minFreeDiskPercent);
+    }
+
+    /** An empty value counts as absent, so that a file can name an environment variable that is not set. */
+    private static Optional<String> findToken(ConfigSection admin, String key) {
+        return admin.findValue(key, String.class)
+                .filter(token -> !token.isEmpty())
+                .map(unused -> readToken(admin, key));
+    }
+
+    private static String readToken(ConfigSection admin, String key) {
+        String token = admin.getValue(key, String.class);
+        if (token.length() < MIN_TOKEN_LENGTH) {
+            throw admin.createError(key, "Expected at least %d characters.".formatted(MIN_TOKEN_LENGTH));
+        }
+        return token;
+    }
+
+    /** Refuses two endpoints that cannot both bind their address. */
+    private static void checkPortsDiffer(NodeConfig config, Function<String, ConfigSection> sections) {
+        Map<String, Address> addresses = new LinkedHashMap<>();
+        addresses.put("cluster", config.rpc().listen());
+        addresses.put("admin", config.admin().listen());
+        if (config.gateway() != null) {
+            addresses.put("gateway", config.gateway().listen());
+        }
+        Map<String, InetSocketAddress> checked = new LinkedHashMap<>();
+        addresses.forEach((name, listen) -> {
+            InetAddress host = resolveListenHost(sections.apply(name), listen);
+            checked.forEach((otherName, other) -> {
+                boolean sharesHost = host.equals(other.getAddress())
+                        || host.isAnyLocalAddress()
+                        || other.getAddress().isAnyLocalAddress();
+                if (sharesHost && listen.port() != 0 && listen.port() == other.getPort()) {
+                    throw sections.apply(name)
+                            .createError(
+                                    "listen", "%s.listen has the same port %d.".formatted(otherName, listen.port()));
+                }
+            });
+            checked.put(name, new InetSocketAddress(host, listen.port()));
+        });
+    }
+
+    private static InetAddress resolveListenHost(ConfigSection section, Address listen) {
+        InetAddress host = listen.toSocketAddress().getAddress();
+        if (host == null) {
+            throw section.createError("listen", "The host %s does not resolve.".formatted(listen.host()));
+        }
+        return host;
+    }
+
+    private static @Nullable TlsFiles readTls(ConfigSection parent, boolean isMutual) {
+        ConfigSection tls = parent.getSection("tls");
+        return tls.isEmpty()
+                ? null
+                : new TlsFiles(
+                        readFilePath(tls, "certificate"),
+                        readFilePath(tls, "key"),
+                        isMutual ? readFilePath(tls, "authority") : null);
+    }
+
+    private static Path readFilePath(ConfigSection section, String key) {
+        Path file = section.getValue(key, Path.class);
+        if (!Files.isReadable(file)) {
+            throw section.createError(key, "Expected the path of a readable file.");
+        }
+        return file;
+    }
+
+    private static NodeId readNodeId(ConfigSection section) {
+        String id = section.getValue("id", String.class);
+        if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+            throw section.createError("id", "Expected 1 to 63 letters, digits, dots, hyphens or underscores.");
+        }
+        return new NodeId(id);
+    }
+}

@@ -1,0 +1,243 @@
+package io.sentinelsync.storage.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.StorageError;
+import io.sentinelsync.storage.placement.PartitionMap;
+import io.sentinelsync.storage.protocol.NodeCalls;
+import io.sentinelsync.storage.protocol.ReadRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sends reads to replicas, with one request per node, hedging and retries. Thread-safe. */
+public final class ReplicaRouter {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration DEMOTION_PERIOD = Duration.ofSeconds(1);
+
+    private final ClusterContext context;
+
+    /** When each node last failed a read or was slow. */
+    private final Map<NodeId, Long> demotedAtNanos = new ConcurrentHashMap<>();
+
+    public ReplicaRouter(ClusterContext context) {
+        this.context = context;
+    }
+
+    /**
+     * Returns the result of each item of {@code request}, in order.
+     *
+     * @param hedgeDelay how long a replica has before the next one is asked as well
+     */
+    public <T, R> CompletableFuture<List<R>> readItems(
+            RpcMethod<ReadRequest<T>, List<Optional<R>>> method,
+            ReadRequest<T> request,
+            Function<T, String> bucketOfItem,
+            Duration hedgeDelay) {
+        if (request.items().isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        var read = new Read<>(method, request, bucketOfItem, hedgeDelay);
+        read.dispatchItems(read.items, request.maxBytes());
+        return read.result;
+    }
+
+    /** Lower is better. The local node saves a network hop, and a node that is already chosen saves a request. */
+    private int rankNode(NodeId nodeId, Set<NodeId> chosenNodes, long nowNanos) {
+        if (!context.getLiveness().isAlive(nodeId)) {
+            return 4;
+        }
+        Long demotedAt = demotedAtNanos.get(nodeId);
+        if (demotedAt != null && nowNanos - demotedAt < DEMOTION_PERIOD.toNanos()) {
+            return 3;
+        }
+        if (nodeId.equals(context.getNodeId())) {
+            return 0;
+        }
+        return chosenNodes.contains(nodeId) ? 1 : 2;
+    }
+
+    private static final class Item<T, R> {
+        final T query;
+        final int partition;
+        final List<NodeId> askedNodes = new ArrayList<>(1);
+
+        @Nullable
+        R answer;
+
+        Item(T query, int partition) {
+            this.query = query;
+            this.partition = partition;
+        }
+    }
+
+    /** One call of {@link #readItems}. Its monitor guards the items; no future completes under it. */
+    private final class Read<T, R> {
+        final CompletableFuture<List<R>> result = new CompletableFuture<>();
+        final List<Item<T, R>> items;
+        private final RpcMethod<ReadRequest<T>, List<Optional<R>>> method;
+        private final ReadPoint point;
+        private final Duration hedgeDelay;
+
+        /** One element per request in flight. A node is not asked again for an item before it has answered. */
+        private final List<NodeId> pendingNodes = new ArrayList<>();
+
+        private int unansweredCount;
+        private volatile String lastFailure = "no replica has the partition or has answered";
+
+        Read(
+                RpcMethod<ReadRequest<T>, List<Optional<R>>> method,
+                ReadRequest<T> request,
+                Function<T, String> bucketOfItem,
+                Duration hedgeDelay) {
+            this.method = method;
+            this.hedgeDelay = hedgeDelay;
+            point = request.point();
+            items = request.items().stream()
+                    .map(query -> new Item<T, R>(query, Buckets.getPartition(bucketOfItem.apply(query))))
+                    .toList();
+            unansweredCount = items.size();
+            Future<?> timer = scheduleTask(READ_TIMEOUT, this::failRead);
+            result.whenComplete((answers, failure) -> timer.cancel(false));
+        }
+
+        void dispatchItems(List<Item<T, R>> candidates, int maxBytes) {
+            if (result.isDone()) {
+                return;
+            }
+            MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+            PartitionMap map = PartitionMap.readFrom(metadata);
+            Map<NodeId, List<Item<T, R>>> groups = new HashMap<>();
+            List<Item<T, R>> exhausted = new ArrayList<>();
+            synchronized (this) {
+                for (Item<T, R> item : candidates) {
+                    if (item.answer != null) {
+                        continue;
+                    }
+                    NodeId nodeId = chooseNode(
+                            item, map.assignments().get(item.partition).listNodes(), groups.keySet());
+                    if (nodeId == null) {
+                        item.askedNodes.retainAll(pendingNodes);
+                        exhausted.add(item);
+                    } else {
+                        item.askedNodes.add(nodeId);
+                        groups.computeIfAbsent(nodeId, key -> new ArrayList<>()).add(item);
+                    }
+                }
+                pendingNodes.addAll(groups.keySet());
+            }
+            int groupBytes = maxBytes / Math.max(1, groups.size() + (exhausted.isEmpty() ? 0 : 1));
+            groups.forEach((nodeId, group) -> callNode(metadata, nodeId, group, groupBytes));
+            if (!exhausted.isEmpty()) {
+                scheduleTask(RETRY_DELAY, () -> dispatchItems(exhausted, groupBytes));
+            }
+        }
+
+        private @Nullable NodeId chooseNode(Item<T, R> item, List<NodeId> nodes, Set<NodeId> chosenNodes) {
+            long nowNanos = System.nanoTime();
+            // Gateways start at different replicas, which spreads the reads of a bucket that every tablet has.
+            int offset = Math.floorMod(context.getNodeId().hashCode() + item.partition, Math.max(1, nodes.size()));
+            NodeId bestNode = null;
+            int bestRank = Integer.MAX_VALUE;
+            for (int index = 0; index < nodes.size(); index++) {
+                NodeId nodeId = nodes.get((offset + index) % nodes.size());
+                int rank =
+                        item.askedNodes.contains(nodeId) ? Integer.MAX_VALUE : rankNode(nodeId, chosenNodes, nowNanos);
+                if (rank < bestRank) {
+                    bestNode = nodeId;
+                    bestRank = rank;
+                }
+            }
+            return bestNode;
+        }
+
+        private void callNode(MetadataSnapshot metadata, NodeId nodeId, List<Item<T, R>> group, int maxBytes) {
+            // The hedge timer and a failure share one follow-up, so the number of requests in flight cannot multiply.
+            var followedUp = new AtomicBoolean();
+            Runnable followUp = () -> {
+                if (followedUp.compareAndSet(false, true)) {
+                    demotedAtNanos.put(nodeId, System.nanoTime());
+                    dispatchItems(group, maxBytes);
+                }
+            };
+            Future<?> hedgeTimer = scheduleTask(hedgeDelay, followUp);
+            var request = new ReadRequest<>(
+                    point, group.stream().map(item -> item.query).toList(), maxBytes);
+            NodeCalls.callNode(context.getRpc(), metadata, nodeId, method, request, CALL_TIMEOUT)
+                    .whenComplete((answers, failure) -> {
+                        hedgeTimer.cancel(false);
+                        synchronized (this) {
+                            pendingNodes.remove(nodeId);
+                        }
+                        if (failure == null) {
+                            recordAnswers(group, answers).ifPresent(result::complete);
+                            if (answers.contains(Optional.<R>empty())) {
+                                followUp.run();
+                            }
+                        } else if (ServiceException.hasCode(failure, StorageError.READ_POINT_COMPACTED)) {
+                            result.completeExceptionally(ServiceException.from(failure));
+                        } else {
+                            lastFailure = "node=%s: %s"
+                                    .formatted(
+                                            nodeId,
+                                            ServiceException.from(failure).getMessage());
+                            followUp.run();
+                        }
+                    });
+        }
+
+        /** Returns all results once every item has one. */
+        private synchronized Optional<List<R>> recordAnswers(List<Item<T, R>> group, List<Optional<R>> answers) {
+            for (int index = 0; index < group.size(); index++) {
+                if (group.get(index).answer == null && answers.get(index).isPresent()) {
+                    group.get(index).answer = answers.get(index).get();
+                    unansweredCount--;
+                }
+            }
+            return unansweredCount > 0
+                    ? Optional.empty()
+                    : Optional.of(items.stream()
+                            .map(item -> requireNonNull(item.answer))
+                            .toList());
+        }
+
+        private void failRead() {
+            result.completeExceptionally(new ServiceException(
+                    StorageError.STORAGE_UNAVAILABLE,
+                    ("No storage replica answered for streamId=%s at logIndex=%d within %d s (%s). Tablets cannot catch up until one does. "
+                                    + "Remedy: restart or replace the failed storage nodes.")
+                            .formatted(point.streamId(), point.logIndex(), READ_TIMEOUT.toSeconds(), lastFailure)));
+        }
+
+        private Future<?> scheduleTask(Duration delay, Runnable task) {
+            try {
+                return context.getRpc().getEventLoops().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (RejectedExecutionException e) {
+                result.completeExceptionally(
+                        new ServiceException(StorageError.STORAGE_UNAVAILABLE, "This node is stopping.", e));
+                return CompletableFuture.completedFuture(true);
+            }
+        }
+    }
+}

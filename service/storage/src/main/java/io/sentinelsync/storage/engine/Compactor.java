@@ -1,0 +1,142 @@
+package io.sentinelsync.storage.engine;
+
+import io.sentinelsync.rocksdb.RocksCursor;
+import io.sentinelsync.rocksdb.RocksSnapshot;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compacts a store by passes over its bucket heads in key order, so it needs no memory per bucket and no state across
+ * restarts. It reads only index entries, never payloads. Not thread-safe; use one instance per store.
+ */
+public final class Compactor {
+    private static final int MIN_BUCKET_BUDGET = 50;
+    private static final int MAX_BUCKET_BUDGET = 100_000;
+    private static final int OPERATIONS_PER_EXAMINED_BUCKET = 8;
+
+    private final BucketStore store;
+    private final EngineLimits limits;
+    private CompactionBounds passBounds = CompactionBounds.NONE;
+    private long passGeneration;
+    private byte @Nullable [] nextKey;
+
+    public Compactor(BucketStore store) {
+        this.store = store;
+        limits = store.getLimits();
+    }
+
+    /** Returns how many buckets to examine after {@code operationCount} operations, so that passes keep pace with writes. */
+    public static int computeBucketBudget(long operationCount) {
+        return (int) Math.min(MAX_BUCKET_BUDGET, MIN_BUCKET_BUDGET + operationCount / OPERATIONS_PER_EXAMINED_BUCKET);
+    }
+
+    /** Examines up to {@code bucketCount} buckets, and returns whether the current pass has more. */
+    public boolean compactBuckets(CompactionBounds bounds, int bucketCount) {
+        return compactBuckets(bounds, bucketCount, () -> false);
+    }
+
+    /** Abandons a bucket between two of its transactions, as a crash would, when {@code isInterrupted} returns true. */
+    boolean compactBuckets(CompactionBounds bounds, int bucketCount, BooleanSupplier isInterrupted) {
+        PartitionState partitions = store.getPartitions();
+        byte[] startKey = nextKey;
+        if (startKey == null) {
+            if (!needsPass(bounds, partitions)) {
+                return false;
+            }
+            passBounds = bounds;
+            passGeneration = partitions.getGeneration();
+            startKey = BucketKeys.getPartitionKey(0);
+        }
+        try (RocksCursor cursor = store.getDatabase().openCursor(Families.HEADS, startKey, null)) {
+            for (int count = 0; count < bucketCount && cursor.isValid(); count++, cursor.next()) {
+                BucketHead head = BucketHead.decode(cursor.getValue());
+                if (CompactionPolicy.needsMaintenance(head, bounds, limits)) {
+                    new BucketJob(
+                                    BucketKeys.fromKey(cursor.getKey()),
+                                    bounds,
+                                    partitions.getGeneration(),
+                                    isInterrupted)
+                            .compactBucket(head);
+                }
+            }
+            nextKey = cursor.isValid() ? cursor.getKey() : null;
+        }
+        return nextKey != null;
+    }
+
+    private boolean needsPass(CompactionBounds bounds, PartitionState partitions) {
+        return Math.min(bounds.horizonOpId(), store.getHead().lastOpId()) > passBounds.horizonOpId()
+                || bounds.getExpiryOpId() > passBounds.getExpiryOpId()
+                || partitions.getGeneration() != passGeneration;
+    }
+
+    /** The transactions on one bucket. Each holds the write lock briefly, so a large bucket does not delay the feed. */
+    private final class BucketJob {
+        private final BucketKeys keys;
+        private final CompactionBounds bounds;
+        private final long generation;
+        private final BooleanSupplier isInterrupted;
+        private long sweepPosition;
+
+        BucketJob(BucketKeys keys, CompactionBounds bounds, long generation, BooleanSupplier isInterrupted) {
+            this.keys = keys;
+            this.bounds = bounds;
+            this.generation = generation;
+            this.isInterrupted = isInterrupted;
+        }
+
+        void compactBucket(BucketHead scannedHead) {
+            boolean needsSweep = CompactionPolicy.needsSweep(scannedHead, bounds);
+            boolean sweepRemains = runTransaction(transaction -> {
+                if (needsSweep && transaction.getHead().stored.count() <= limits.pageEntryCount()) {
+                    transaction.sweepAllSegments(bounds.horizonOpId());
+                    return false;
+                }
+                transaction.sealTail(bounds.horizonOpId());
+                return needsSweep;
+            });
+            while (sweepRemains) {
+                sweepRemains = sweepIncrementally();
+            }
+            boolean expiryRemains = CompactionPolicy.needsExpiry(scannedHead, bounds);
+            while (expiryRemains) {
+                expiryRemains = runTransaction(transaction -> transaction.expireHistory(bounds.getExpiryOpId()));
+            }
+        }
+
+        /** Returns whether another sweep is needed to reach the horizon. */
+        private boolean sweepIncrementally() {
+            Sweep sweep = planSweep();
+            sweepPosition = 0;
+            boolean active = runTransaction(transaction -> {
+                sweep.markStarted(transaction.getHead());
+                return sweep.getThroughOpId() > transaction.getHead().sweptOpId;
+            });
+            while (active && sweepPosition < sweep.getThroughOpId()) {
+                active = runTransaction(transaction -> {
+                    sweepPosition = transaction.sweepNextSegments(sweep, sweepPosition);
+                    if (sweepPosition >= sweep.getThroughOpId()) {
+                        sweep.markFinished(transaction.getHead());
+                    }
+                    return true;
+                });
+            }
+            return active && sweep.isTruncated();
+        }
+
+        private Sweep planSweep() {
+            try (RocksSnapshot snapshot = store.getDatabase().openSnapshot()) {
+                BucketHead head = BucketHead.decode(snapshot.get(Families.HEADS, keys.getHeadKey()));
+                var sweep = new Sweep(head, bounds.horizonOpId());
+                new BucketView(snapshot, keys, head, sweep.getHorizonOpId())
+                        .visitEntries(head.sweptOpId, entry -> sweep.addEntryWithLimit(entry, limits.sweepRowCount()));
+                return sweep;
+            }
+        }
+
+        private boolean runTransaction(Predicate<BucketTransaction> body) {
+            return !isInterrupted.getAsBoolean() && store.updateBucket(keys, generation, body);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.sentinelsync.storage.engine;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rocksdb.RocksCursor;
+import io.sentinelsync.storage.BucketPage;
+import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.stream.Operation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Builds one page of one bucket, in memory and time that do not depend on the size of the bucket. */
+final class PageReader {
+    private final BucketView view;
+    private final BucketHead head;
+    private final EngineLimits limits;
+    private final CompactionBounds bounds;
+
+    /** Every entry that the client needs up to {@link #end}, in ID order. */
+    private final List<IndexEntry> entries = new ArrayList<>();
+
+    private BucketPosition end;
+
+    PageReader(BucketView view, EngineLimits limits, CompactionBounds bounds) {
+        this.view = view;
+        this.limits = limits;
+        this.bounds = bounds;
+        head = view.head();
+        end = view.findPosition(view.throughOpId());
+    }
+
+    BucketPage readPage(BucketRange range, long maxBytes, PayloadReader payloads) {
+        long lastOpId = end.opId();
+        if (range.afterOpId() >= lastOpId || maxBytes <= 0) {
+            return new BucketPage(
+                    range.bucket(), List.of(), range.afterOpId(), range.continuation(), range.afterOpId() < lastOpId);
+        }
+        Optional<DownloadState> resumed = resumeDownload(range);
+        DownloadState state = resumed.orElse(DownloadState.EMPTY);
+        BucketPosition start = state.position();
+        // This replica can be swept less far than the one that served the previous page.
+        long removesAfterOpId = Math.max(start.opId(), Math.min(state.removesAfterOpId(), head.sweptOpId));
+
+        collectEntries(start.opId());
+        collectSweptRemoves(removesAfterOpId);
+        // A client that reconnects still receives each recent write, as it would have on the connection that it lost.
+        boolean isBulkDownload = start.opId() == 0 || range.continuation().length() > 0;
+        skipSupersededEntries(isBulkDownload ? view.throughOpId() : bounds.horizonOpId(), start.opId() == 0);
+        truncateEntries(maxBytes);
+
+        List<Operation> operations = new ArrayList<>(entries.size() + 2);
+        entries.forEach(entry -> operations.add(payloads.readOperation(view.keys(), entry)));
+        int omittedChecksum = end.checksum()
+                - start.checksum()
+                - entries.stream().mapToInt(IndexEntry::checksum).sum();
+        if (resumed.isEmpty()) {
+            insertClear(operations, omittedChecksum);
+        } else {
+            insertMove(operations, start.opId(), omittedChecksum);
+        }
+        var next = new DownloadState(end, Math.max(end.opId(), removesAfterOpId));
+        return new BucketPage(range.bucket(), operations, end.opId(), next.encode(), end.opId() < lastOpId);
+    }
+
+    /** Returns empty if the client may hold a row whose REMOVE has expired. */
+    private Optional<DownloadState> resumeDownload(BucketRange range) {
+        long afterOpId = range.afterOpId();
+        if (afterOpId <= 0) {
+            return Optional.of(DownloadState.EMPTY);
+        }
+        if (range.continuation().length() > 0) {
+            DownloadState state = DownloadState.decode(range.continuation());
+            if (state.position().opId() == afterOpId) {
+                return state.removesAfterOpId() >= head.floorOpId ? Optional.of(state) : Optional.empty();
+            }
+        }
+        // The floor applies as soon as it is raised, although the bucket's chunks are deleted later.
+        long floorOpId = Math.min(bounds.floorOpId(), view.throughOpId());
+        if (afterOpId < head.floorOpId
+                || (afterOpId < floorOpId && view.findPosition(floorOpId).opId() > afterOpId)) {
+            return Optional.empty();
+        }
+        return Optional.of(new DownloadState(
+                new BucketPosition(afterOpId, view.findPosition(afterOpId).checksum()), afterOpId));
+    }
+
+    private void collectEntries(long afterOpId) {
+        view.visitEntries(afterOpId, entry -> {
+            entries.add(entry);
+            return entries.size() < limits.pageEntryCount();
+        });
+        if (entries.size() == limits.pageEntryCount()) {
+            end = entries.get(entries.size() - 1).getPosition();
+        }
+        // An unfinished sweep has deleted only some of these, so all of them are taken from the history.
+        entries.removeIf(entry -> entry.isRemove() && entry.opId() <= head.compactedOpId);
+    }
+
+    private void collectSweptRemoves(long afterOpId) {
+        long throughOpId = Math.min(head.compactedOpId, end.opId());
+        if (afterOpId >= throughOpId) {
+            return;
+        }
+        try (RocksCursor cursor = view.keys().openChunkCursor(view.reader(), Families.HISTORY, afterOpId)) {
+            for (int chunkCount = 1; cursor.isValid(); cursor.next(), chunkCount++) {
+                HistoryChunk chunk = HistoryChunk.decode(cursor.getValue());
+                chunk.removes().stream()
+                        .filter(entry -> entry.opId() > afterOpId && entry.opId() <= throughOpId)
+                        .forEach(entries::add);
+                BucketPosition chunkEnd = chunk.findPosition(Long.MAX_VALUE);
+                if (chunkEnd.opId() >= throughOpId) {
+                    break;
+                }
+                if (chunkCount >= limits.pageEntryCount() || entries.size() >= 2 * limits.pageEntryCount()) {
+                    end = chunkEnd;
+                    entries.removeIf(entry -> entry.opId() > chunkEnd.opId());
+                    break;
+                }
+            }
+        }
+        entries.sort(Comparator.comparingLong(IndexEntry::opId));
+    }
+
+    /** Omits what operations up to {@code throughOpId} supersede, so that downloads do not grow between sweeps. */
+    private void skipSupersededEntries(long throughOpId, boolean clientIsEmpty) {
+        var superseders = new Superseders();
+        for (IndexEntry entry : entries) {
+            if (entry.opId() > head.sweptOpId && entry.opId() <= throughOpId) {
+                superseders.addEntry(entry);
+            }
+        }
+        entries.removeIf(entry ->
+                superseders.isSuperseded(entry) || (clientIsEmpty && entry.isRemove() && entry.opId() <= throughOpId));
+    }
+
+    private void truncateEntries(long maxBytes) {
+        long bytes = 0;
+        for (int index = 0; index < entries.size() - 1; index++) {
+            IndexEntry entry = entries.get(index);
+            bytes += IndexEntry.ENCODED_BYTES
+                    + entry.payloadBytes()
+                    + entry.removedRowKey().length();
+            if (bytes >= maxBytes) {
+                end = entry.getPosition();
+                entries.subList(index + 1, entries.size()).clear();
+            }
+        }
+    }
+
+    private void insertClear(List<Operation> operations, int checksum) {
+        long opId = operations.isEmpty()
+                ? end.opId()
+                : Math.max(1, operations.get(0).opId() - 1);
+        operations.add(0, createMarker(Operation.Kind.CLEAR, opId, checksum));
+        insertMove(operations, 0, 0);
+    }
+
+    /** The client resumes from the ID of the last operation, so a page must end at {@link #end}. */
+    private void insertMove(List<Operation> operations, long afterOpId, int checksum) {
+        if (operations.isEmpty() || operations.get(operations.size() - 1).opId() < end.opId()) {
+            operations.add(createMarker(Operation.Kind.MOVE, end.opId(), checksum));
+        } else if (checksum != 0) {
+            // An operation was omitted, so the IDs have a gap.
+            int index = 0;
+            while (operations.get(index).opId() == afterOpId + index + 1) {
+                index++;
+            }
+            operations.add(
+                    index,
+                    createMarker(Operation.Kind.MOVE, operations.get(index).opId() - 1, checksum));
+        }
+    }
+
+    private Operation createMarker(Operation.Kind kind, long opId, int checksum) {
+        return new Operation(view.keys().getBucket(), opId, kind, checksum, Bytes.EMPTY, Bytes.EMPTY);
+    }
+}

@@ -1,0 +1,40 @@
+package io.sentinelsync.storage.protocol;
+
+import io.sentinelsync.cluster.Broadcast;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.storage.StorageError;
+import io.sentinelsync.storage.placement.CopyInventory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls storage nodes by ID. */
+public final class NodeCalls {
+    private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(2);
+
+    private NodeCalls() {}
+
+    public static <Q, R> CompletableFuture<R> callNode(
+            Rpc rpc, MetadataSnapshot metadata, NodeId nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        return metadata.get(NodeRecord.TABLE.getKey(nodeId))
+                .map(node -> rpc.call(node.address(), method, request, timeout))
+                .orElseGet(() -> CompletableFuture.failedFuture(new ServiceException(
+                        StorageError.REPLICA_UNAVAILABLE, "node=%s is not in the cluster.".formatted(nodeId))));
+    }
+
+    /** Requests the statistics of every live storage node. Never fails: a node that does not respond is omitted. */
+    public static CompletableFuture<CopyInventory> collectInventory(ClusterContext context, MetadataSnapshot metadata) {
+        List<NodeRecord> storageNodes = metadata.list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.STORAGE))
+                .toList();
+        return Broadcast.callLiveNodes(context, storageNodes, StorageMethods.GET_STATISTICS, true, STATISTICS_TIMEOUT)
+                .thenApply(statistics -> new CopyInventory(metadata, statistics, context.getLiveness()));
+    }
+}

@@ -1,0 +1,131 @@
+package io.sentinelsync.storage.replica;
+
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.storage.engine.BucketStore;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.feed.FeedError;
+import io.sentinelsync.stream.feed.PartitionFeed;
+import io.sentinelsync.stream.feed.PartitionListener;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a stream's feed to a store. Confined to the replica's thread, except for the queries. */
+final class FeedFollower {
+    private static final Duration RESUBSCRIBE_DELAY = Duration.ofSeconds(1);
+
+    private final ReplicaEnvironment environment;
+    private final StreamId streamId;
+    private final BucketStore store;
+    private final Executor replicaExecutor;
+    private final Consumer<FeedEntry> onApplied;
+    private final Consumer<Throwable> onFailure;
+    private final IndexWaiters waiters = new IndexWaiters();
+    private @Nullable Subscription subscription;
+    private long purgedAtNanos;
+    private volatile boolean behindLog;
+
+    FeedFollower(
+            ReplicaEnvironment environment,
+            StreamId streamId,
+            BucketStore store,
+            Executor replicaExecutor,
+            Consumer<FeedEntry> onApplied,
+            Consumer<Throwable> onFailure) {
+        this.environment = environment;
+        this.streamId = streamId;
+        this.store = store;
+        this.replicaExecutor = replicaExecutor;
+        this.onApplied = onApplied;
+        this.onFailure = onFailure;
+    }
+
+    CompletableFuture<Boolean> awaitIndex(long index, Duration timeout) {
+        return waiters.awaitIndex(index, timeout);
+    }
+
+    /** Returns whether the last subscription found its next entry purged on every reachable member. */
+    boolean isBehindLog() {
+        return behindLog;
+    }
+
+    /** Subscribes to the store's partitions from its position, unless that subscription exists or the disk is exhausted. */
+    void updateSubscription() {
+        if (environment.cluster.getDiskBudget().isExhausted()) {
+            closeSubscription();
+            waiters.setAppliedIndex(store.getHead().position().index());
+            return;
+        }
+        BitSet partitions = store.getPartitions().getSubscribed();
+        boolean isBackingOff = behindLog && System.nanoTime() - purgedAtNanos < RESUBSCRIBE_DELAY.toNanos();
+        if (isBackingOff || (subscription != null && subscription.partitions.equals(partitions))) {
+            return;
+        }
+        closeSubscription();
+        LogPosition position = store.getHead().position();
+        waiters.setAppliedIndex(position.index());
+        if (!partitions.isEmpty()) {
+            var created = new Subscription(partitions);
+            subscription = created;
+            created.feed = environment.feeds.subscribePartitions(streamId, partitions, position, created);
+        }
+    }
+
+    void closeSubscription() {
+        if (subscription != null && subscription.feed != null) {
+            subscription.feed.close();
+        }
+        subscription = null;
+    }
+
+    private final class Subscription implements PartitionListener {
+        final BitSet partitions;
+
+        @Nullable
+        PartitionFeed feed;
+
+        Subscription(BitSet partitions) {
+            this.partitions = partitions;
+        }
+
+        @Override
+        public CompletableFuture<?> onBatch(FeedEntry merged) {
+            return runIfCurrent(() -> {
+                store.applyEntry(merged);
+                behindLog = false;
+                waiters.setAppliedIndex(merged.head().position().index());
+                onApplied.accept(merged);
+            });
+        }
+
+        @Override
+        public void onFailure(ServiceException failure) {
+            runIfCurrent(() -> {
+                // A member that is unreachable now can still have the entries, so stored data is kept.
+                if (ServiceException.hasCode(failure, FeedError.FEED_PURGED)
+                        && store.getHead().position().index() > 0) {
+                    behindLog = true;
+                    purgedAtNanos = System.nanoTime();
+                    closeSubscription();
+                } else {
+                    onFailure.accept(failure);
+                }
+            });
+        }
+
+        private CompletableFuture<?> runIfCurrent(Runnable task) {
+            return CompletableFuture.runAsync(
+                    () -> {
+                        if (equals(subscription)) {
+                            task.run();
+                        }
+                    },
+                    replicaExecutor);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.sentinelsync.storage.replica;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.StorageError;
+import io.sentinelsync.storage.engine.CompactionBounds;
+import io.sentinelsync.storage.engine.StoreSnapshot;
+import io.sentinelsync.storage.protocol.StorageMethods;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * Serves reads and copies. Summaries, first pages and later pages have separate threads, so that a large download does
+ * not delay a small read. Requests beyond a fixed number are refused, and the client asks another replica.
+ */
+public final class RequestHandlers implements AutoCloseable {
+    private static final int MAX_PENDING_REQUESTS = 4096;
+    private static final int THREAD_COUNT =
+            Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+
+    /** Longer than the client waits for an answer. */
+    private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(3);
+
+    private record Pool(ExecutorService executor, Semaphore permits, Timer timer) {}
+
+    private final Function<StreamId, Optional<StreamReplica>> replicas;
+    private final MeterRegistry meters;
+    private final List<ExecutorService> executors = new ArrayList<>();
+
+    public RequestHandlers(ReplicaEnvironment environment, Function<StreamId, Optional<StreamReplica>> replicas) {
+        this.replicas = replicas;
+        meters = environment.cluster.getMeterRegistry();
+        Pool summaries = createPool("summary");
+        Pool firstPages = createPool("first_page");
+        Pool laterPages = createPool("later_page");
+        Pool verification = createPool("verify");
+        Rpc rpc = environment.cluster.getRpc();
+        rpc.register(
+                StorageMethods.READ_SUMMARIES,
+                request -> serveRead(
+                        summaries,
+                        request.point(),
+                        (snapshot, bounds) -> snapshot.readSummaries(
+                                request.items(), request.point().throughOpId())));
+        rpc.register(
+                StorageMethods.READ_PAGES,
+                request -> serveRead(
+                        request.items().stream()
+                                        .anyMatch(range -> range.continuation().length() > 0)
+                                ? laterPages
+                                : firstPages,
+                        request.point(),
+                        (snapshot, bounds) -> snapshot.readPages(
+                                request.items(), request.point().throughOpId(), request.maxBytes(), bounds)));
+        rpc.register(
+                StorageMethods.LIST_ROWS,
+                request -> serveRead(
+                        verification,
+                        request.point(),
+                        (snapshot, bounds) -> request.items().stream()
+                                .map(cursor -> snapshot.listRows(
+                                        cursor, request.point().throughOpId()))
+                                .toList()));
+        rpc.register(
+                StorageMethods.OPEN_COPY,
+                request -> getStore(request.streamId()).openCopySession(request));
+        rpc.register(
+                StorageMethods.READ_CHUNK,
+                request -> getStore(request.streamId())
+                        .runAtIndex(
+                                0, environment.backgroundExecutor, () -> environment.copySource.readChunk(request)));
+    }
+
+    @Override
+    public void close() {
+        executors.forEach(ExecutorService::shutdown);
+    }
+
+    private <R> CompletableFuture<R> serveRead(
+            Pool pool, ReadPoint point, BiFunction<StoreSnapshot, CompactionBounds, R> query) {
+        ActiveStore store = getStore(point.streamId());
+        if (!pool.permits().tryAcquire()) {
+            throw createOverloadError();
+        }
+        long startNanos = System.nanoTime();
+        return store.runAtIndex(point.logIndex(), pool.executor(), () -> {
+                    if (System.nanoTime() - startNanos > MAX_QUEUE_TIME.toNanos()) {
+                        throw createOverloadError();
+                    }
+                    return store.readSnapshot(point.throughOpId(), query);
+                })
+                .whenComplete((result, failure) -> {
+                    pool.permits().release();
+                    pool.timer().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+                });
+    }
+
+    private ActiveStore getStore(StreamId streamId) {
+        return replicas.apply(streamId)
+                .flatMap(StreamReplica::getActiveStore)
+                .orElseThrow(() -> new ServiceException(
+                        StorageError.REPLICA_UNAVAILABLE,
+                        "The node has no open replica of streamId=%s.".formatted(streamId)));
+    }
+
+    private Pool createPool(String kind) {
+        ExecutorService executor =
+                Executors.newFixedThreadPool(THREAD_COUNT, DaemonThreads.createFactory("storage-" + kind + "-%d"));
+        executors.add(executor);
+        return new Pool(
+                executor, new Semaphore(MAX_PENDING_REQUESTS), meters.timer("sentinelsync.storage.read", "kind", kind));
+    }
+
+    private static ServiceException createOverloadError() {
+        return new ServiceException(
+                StorageError.REPLICA_UNAVAILABLE,
+                "The node's read queue exceeds %d requests or %d s."
+                        .formatted(MAX_PENDING_REQUESTS, MAX_QUEUE_TIME.toSeconds()));
+    }
+}

@@ -1,0 +1,136 @@
+package io.sentinelsync.storage.replica;
+
+import io.sentinelsync.storage.StorageSettings;
+import io.sentinelsync.storage.engine.BucketStore;
+import io.sentinelsync.storage.engine.CompactionBounds;
+import io.sentinelsync.storage.engine.Compactor;
+import io.sentinelsync.storage.engine.PackCollector;
+import io.sentinelsync.storage.engine.SharedRowCollector;
+import io.sentinelsync.storage.engine.StateRecord;
+import io.sentinelsync.stream.FeedEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Schedules the flushes, compaction and scrubs of a store. Confined to the replica's thread, except for its getters. */
+final class StoreMaintenance {
+    private static final StateRecord<List<CheckpointTimeline.Sample>> RESUME_TIMELINE =
+            new StateRecord<>("resume-timeline", CheckpointTimeline.SAMPLES_CODEC);
+
+    /** Lets the log be purged during a snapshot, which writes more in one flush interval than the log should hold. */
+    private static final long FLUSH_BYTES = 128 << 20;
+
+    private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(700);
+    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
+
+    private final ReplicaEnvironment environment;
+    private final BucketStore store;
+    private final Compactor compactor;
+    private final SharedRowCollector sharedRowCollector;
+    private final CheckpointTimeline horizonTimeline;
+    private final CheckpointTimeline resumeTimeline;
+    private final BackgroundTask flushTask;
+    private final BackgroundTask compactionTask;
+    private final BackgroundTask collectionTask;
+    private final BackgroundTask scrubTask;
+    private final BackgroundTask reclaimTask;
+    private final Duration scrubInterval;
+    private long unflushedBytes;
+    private long uncompactedOperationCount;
+    private int droppedPartitionCount;
+    private volatile long flushedIndex;
+    private volatile CompactionBounds bounds = CompactionBounds.NONE;
+
+    StoreMaintenance(ReplicaEnvironment environment, BucketStore store, Consumer<Throwable> onFailure) {
+        this.environment = environment;
+        this.store = store;
+        StorageSettings settings = environment.settings;
+        compactor = new Compactor(store);
+        sharedRowCollector = new SharedRowCollector(store);
+        horizonTimeline = new CheckpointTimeline(settings.compactionDelay(), List.of());
+        resumeTimeline = new CheckpointTimeline(
+                settings.resumeWindow(), store.readState(RESUME_TIMELINE).orElse(List.of()));
+        flushTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
+        flushTask.randomizePhase(settings.flushInterval());
+        compactionTask = new BackgroundTask(environment.compactionExecutor, onFailure);
+        collectionTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
+        scrubTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
+        reclaimTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
+        // Jitter keeps the replicas that started together from reading their disks at the same time.
+        scrubInterval = settings.scrubInterval()
+                .multipliedBy(ThreadLocalRandom.current().nextInt(500, 1000))
+                .dividedBy(1000);
+        flushedIndex = store.getHead().position().index();
+    }
+
+    long getFlushedIndex() {
+        return flushedIndex;
+    }
+
+    CompactionBounds getBounds() {
+        return bounds;
+    }
+
+    void recordAppliedEntry(FeedEntry entry) {
+        unflushedBytes += entry.head().checkpointId() == 0 ? entry.estimateSize() : entry.estimateSharedSize();
+        uncompactedOperationCount += entry.operations().size();
+        environment.appliedOperations.increment(entry.operations().size());
+    }
+
+    void recordDroppedPartitions(int partitionCount) {
+        droppedPartitionCount += partitionCount;
+    }
+
+    /** Starts the tasks that are due. {@code requestedFloorOpId} is the floor that an operator has set, or 0. */
+    void startDueTasks(long requestedFloorOpId) {
+        advanceBounds(requestedFloorOpId);
+        // Even a task that frees space writes first.
+        if (environment.cluster.getDiskBudget().isExhausted()) {
+            return;
+        }
+        boolean hasUnflushedEntries = store.getHead().position().index() > flushedIndex;
+        if (hasUnflushedEntries
+                && flushTask.isDue(
+                        unflushedBytes >= FLUSH_BYTES ? Duration.ZERO : environment.settings.flushInterval())) {
+            unflushedBytes = 0;
+            flushTask.start(() -> flushedIndex = store.flush());
+        }
+        if (compactionTask.isDue(COMPACTION_INTERVAL)) {
+            int bucketCount = Compactor.computeBucketBudget(uncompactedOperationCount);
+            uncompactedOperationCount = 0;
+            compactionTask.start(() -> compactor.compactBuckets(bounds, bucketCount));
+        }
+        if (collectionTask.isDue(COLLECTION_INTERVAL)) {
+            collectionTask.start(() -> {
+                new PackCollector(store).collectGarbage();
+                sharedRowCollector.collectRows();
+            });
+        }
+        if (scrubTask.isDue(scrubInterval)) {
+            scrubTask.start(store::verifyChecksums);
+        }
+        // Rewriting all files is worth its I/O once a fifth of their content is dropped.
+        if (4 * droppedPartitionCount > store.getPartitions().getComplete().cardinality()
+                && reclaimTask.isDue(RECLAIM_INTERVAL)) {
+            droppedPartitionCount = 0;
+            reclaimTask.start(store::reclaimDiskSpace);
+        }
+    }
+
+    /** Both bounds are published checkpoints, so a wrong clock changes how much is retained but no answer (I2). */
+    private void advanceBounds(long requestedFloorOpId) {
+        long checkpointId = store.getHead().checkpointId();
+        long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        long wallClockMillis = System.currentTimeMillis();
+        horizonTimeline.recordCheckpoint(monotonicMillis, checkpointId);
+        if (resumeTimeline.recordCheckpoint(wallClockMillis, checkpointId)) {
+            store.writeState(RESUME_TIMELINE, resumeTimeline.getSamples());
+        }
+        bounds = new CompactionBounds(
+                horizonTimeline.findTrailingCheckpoint(monotonicMillis),
+                Math.max(requestedFloorOpId, resumeTimeline.findTrailingCheckpoint(wallClockMillis)));
+    }
+}

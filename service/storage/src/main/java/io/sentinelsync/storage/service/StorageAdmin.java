@@ -1,0 +1,97 @@
+package io.sentinelsync.storage.service;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.storage.NodeStatistics;
+import io.sentinelsync.storage.ReplicaStatistics;
+import io.sentinelsync.storage.StorageError;
+import io.sentinelsync.storage.StorageSettings;
+import io.sentinelsync.storage.StorageStatus;
+import io.sentinelsync.storage.placement.PartitionMap;
+import io.sentinelsync.storage.placement.ResumeFloor;
+import io.sentinelsync.storage.protocol.NodeCalls;
+import io.sentinelsync.stream.feed.Feeds;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Operator actions on the cluster's storage, from any node. Thread-safe and non-blocking. */
+public final class StorageAdmin {
+    private static final int FLOOR_POLL_COUNT = 100;
+    private static final long FLOOR_POLL_MILLIS = 100;
+
+    private final ClusterContext context;
+    private final Feeds feeds;
+    private final int copyCount;
+
+    public StorageAdmin(ClusterContext context, Feeds feeds, StorageSettings settings) {
+        this.context = context;
+        this.feeds = feeds;
+        copyCount = settings.copyCount();
+    }
+
+    /** Never fails: a node that does not answer within two seconds is left out. */
+    public CompletableFuture<StorageStatus> readStatus() {
+        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        PartitionMap map = PartitionMap.readFrom(metadata);
+        return NodeCalls.collectInventory(context, metadata)
+                .thenApply(inventory -> new StorageStatus(
+                        inventory.statistics().values().stream()
+                                .map(node -> summarizeNode(node, map))
+                                .toList(),
+                        inventory.countUnderReplicatedPartitions(copyCount),
+                        map.countMovingPartitions()));
+    }
+
+    /**
+     * Raises the stream's resume floor to its latest checkpoint, as if the resume window had passed, and returns that
+     * checkpoint once every reachable node uses it. A client below it gets CLEAR and the whole content of each bucket that
+     * has changed since its position.
+     */
+    public CompletableFuture<Long> expireHistory(StreamId streamId) {
+        MetadataKey<ResumeFloor> key = ResumeFloor.TABLE.getKey(streamId);
+        return feeds.readLatestHead(streamId)
+                .thenCompose(head -> context.getMetadata()
+                        .update((metadata, changes) -> {
+                            if (metadata.get(key).map(ResumeFloor::checkpointId).orElse(0L) < head.checkpointId()) {
+                                changes.put(key, new ResumeFloor(streamId, head.checkpointId()));
+                            }
+                        })
+                        .thenCompose(metadata -> awaitFloor(streamId, head.checkpointId(), FLOOR_POLL_COUNT)));
+    }
+
+    private CompletableFuture<Long> awaitFloor(StreamId streamId, long floorOpId, int remainingPollCount) {
+        return NodeCalls.collectInventory(context, context.getMetadata().getSnapshot())
+                .thenComposeAsync(
+                        inventory -> {
+                            boolean isPending = inventory.statistics().values().stream()
+                                    .flatMap(node -> node.findReplica(streamId).stream())
+                                    .anyMatch(replica -> replica.floorOpId() < floorOpId);
+                            if (isPending && remainingPollCount == 0) {
+                                throw new ServiceException(
+                                        StorageError.REPLICA_UNAVAILABLE,
+                                        "floorOpId=%d of streamId=%s is recorded, but a storage node has not received it yet."
+                                                .formatted(floorOpId, streamId));
+                            }
+                            return isPending
+                                    ? awaitFloor(streamId, floorOpId, remainingPollCount - 1)
+                                    : CompletableFuture.completedFuture(floorOpId);
+                        },
+                        CompletableFuture.delayedExecutor(FLOOR_POLL_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    private static StorageStatus.Node summarizeNode(NodeStatistics node, PartitionMap map) {
+        return new StorageStatus.Node(
+                node.nodeId(),
+                map.findOwnedPartitions(node.nodeId()).cardinality(),
+                node.replicas().stream().mapToLong(ReplicaStatistics::diskBytes).sum(),
+                node.replicas().stream()
+                        .mapToLong(ReplicaStatistics::resumeDataBytes)
+                        .sum(),
+                node.replicas().stream()
+                        .mapToInt(ReplicaStatistics::missingPartitionCount)
+                        .sum());
+    }
+}

@@ -1,0 +1,46 @@
+package io.sentinelsync.storage.service;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.storage.BucketPage;
+import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.storage.BucketSummary;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.client.ReplicaRouter;
+import io.sentinelsync.storage.protocol.ReadRequest;
+import io.sentinelsync.storage.protocol.StorageMethods;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads from the cluster's storage nodes, from any node. It owns no threads or connections. */
+public final class StorageClient implements BucketReader {
+    /** Above the interval of feed batches, for which a read at the newest checkpoint normally waits. */
+    private static final Duration SUMMARY_HEDGE_DELAY = Duration.ofMillis(250);
+
+    private static final Duration PAGE_HEDGE_DELAY = Duration.ofMillis(400);
+
+    private final ReplicaRouter router;
+
+    public StorageClient(ClusterContext context) {
+        router = new ReplicaRouter(context);
+    }
+
+    @Override
+    public CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
+        return router.readItems(
+                StorageMethods.READ_SUMMARIES,
+                new ReadRequest<>(point, buckets, 0),
+                bucket -> bucket,
+                SUMMARY_HEDGE_DELAY);
+    }
+
+    @Override
+    public CompletableFuture<List<BucketPage>> readPages(ReadPoint point, List<BucketRange> ranges, int maxBytes) {
+        return router.readItems(
+                StorageMethods.READ_PAGES,
+                new ReadRequest<>(point, ranges, maxBytes),
+                BucketRange::bucket,
+                PAGE_HEDGE_DELAY);
+    }
+}

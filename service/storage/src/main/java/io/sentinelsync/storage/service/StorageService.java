@@ -1,0 +1,164 @@
+package io.sentinelsync.storage.service;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
+import io.micrometer.core.instrument.Gauge;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rocksdb.RocksStore;
+import io.sentinelsync.storage.NodeStatistics;
+import io.sentinelsync.storage.ReplicaStatistics;
+import io.sentinelsync.storage.StorageSettings;
+import io.sentinelsync.storage.placement.PartitionMap;
+import io.sentinelsync.storage.protocol.StorageMethods;
+import io.sentinelsync.storage.replica.ReplicaEnvironment;
+import io.sentinelsync.storage.replica.RequestHandlers;
+import io.sentinelsync.storage.replica.StreamReplica;
+import io.sentinelsync.stream.feed.Feeds;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The storage role of a node: one replica per stream in the metadata, and the procedures that read them. */
+public final class StorageService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageService.class);
+    private static final String DIRECTORY_PREFIX = "buckets-";
+
+    private final ClusterContext context;
+    private final Path directory;
+    private final ReplicaEnvironment environment;
+    private final RequestHandlers handlers;
+    private final Map<StreamId, StreamReplica> replicas = new ConcurrentHashMap<>();
+    private final Map<StreamId, CompletableFuture<?>> stoppingReplicas = new ConcurrentHashMap<>();
+    private final ExecutorService statisticsExecutor =
+            Executors.newSingleThreadExecutor(DaemonThreads.createFactory("storage-statistics-%d"));
+    private final Metadata.Subscription subscription;
+    private boolean closed;
+
+    public static StorageService start(
+            ClusterContext context, Feeds feeds, RocksResources resources, StorageSettings settings) {
+        return new StorageService(context, feeds, resources, settings);
+    }
+
+    private StorageService(ClusterContext context, Feeds feeds, RocksResources resources, StorageSettings settings) {
+        this.context = context;
+        directory = settings.directory();
+        environment = new ReplicaEnvironment(context, feeds, resources, settings);
+        handlers = new RequestHandlers(environment, streamId -> Optional.ofNullable(replicas.get(streamId)));
+        deleteOrphanedStores(context.getMetadata().getSnapshot());
+        context.getRpc()
+                .register(
+                        StorageMethods.GET_STATISTICS,
+                        request -> CompletableFuture.supplyAsync(this::getStatistics, statisticsExecutor));
+        registerGauge("disk.bytes", ReplicaStatistics::diskBytes);
+        registerGauge("resume.bytes", ReplicaStatistics::resumeDataBytes);
+        registerGauge("missing.partitions", ReplicaStatistics::missingPartitionCount);
+        subscription = context.getMetadata().subscribe(this::updateReplicas);
+    }
+
+    /** Returns this node's statistics; {@link StorageAdmin#readStatus} gives those of the cluster. */
+    public NodeStatistics getStatistics() {
+        long mapVersion =
+                PartitionMap.readFrom(context.getMetadata().getSnapshot()).version();
+        return new NodeStatistics(
+                context.getNodeId(),
+                mapVersion,
+                replicas.values().stream()
+                        .flatMap(replica -> replica.getStatistics().stream())
+                        .toList());
+    }
+
+    /** Flushes and closes every store. */
+    @Override
+    public void close() {
+        subscription.close();
+        synchronized (this) {
+            closed = true;
+            List.copyOf(replicas.keySet()).forEach(streamId -> stopReplica(streamId, false));
+        }
+        stoppingReplicas.values().forEach(CompletableFuture::join);
+        statisticsExecutor.shutdown();
+        handlers.close();
+        environment.close();
+    }
+
+    private synchronized void updateReplicas(MetadataSnapshot metadata) {
+        if (closed) {
+            return;
+        }
+        Set<StreamId> streamIds =
+                metadata.list(StreamRecord.TABLE).stream().map(StreamRecord::id).collect(Collectors.toSet());
+        Sets.difference(replicas.keySet(), streamIds).immutableCopy().forEach(streamId -> stopReplica(streamId, true));
+        for (StreamId streamId : streamIds) {
+            replicas.computeIfAbsent(streamId, id -> new StreamReplica(environment, id, getStoreDirectory(id)))
+                    .requestReconciliation();
+        }
+    }
+
+    private void stopReplica(StreamId streamId, boolean deleteData) {
+        CompletableFuture<?> stopped = requireNonNull(replicas.remove(streamId))
+                .stop(deleteData)
+                .handle((ignored, failure) -> {
+                    if (failure != null) {
+                        LOG.warn(
+                                "The replica of streamId={} did not stop cleanly; the next start recovers or deletes it",
+                                streamId,
+                                failure);
+                    }
+                    return true;
+                });
+        stoppingReplicas.put(streamId, stopped);
+        stopped.thenRun(() -> stoppingReplicas.remove(streamId));
+    }
+
+    /** Frees the streams that were deleted while this node was down. */
+    private void deleteOrphanedStores(MetadataSnapshot metadata) {
+        if (!Files.isDirectory(directory) || PartitionMap.readFrom(metadata).version() == 0) {
+            return;
+        }
+        List<Path> expected = metadata.list(StreamRecord.TABLE).stream()
+                .map(stream -> getStoreDirectory(stream.id()))
+                .toList();
+        try {
+            MoreFiles.listFiles(directory).stream()
+                    .filter(path ->
+                            path.getFileName().toString().startsWith(DIRECTORY_PREFIX) && !expected.contains(path))
+                    .forEach(RocksStore::deleteDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot list the storage directory=" + directory, e);
+        }
+    }
+
+    private Path getStoreDirectory(StreamId streamId) {
+        return directory.resolve(DIRECTORY_PREFIX + streamId);
+    }
+
+    private void registerGauge(String name, ToLongFunction<ReplicaStatistics> value) {
+        Gauge.builder(
+                        "sentinelsync.storage." + name,
+                        () -> getStatistics().replicas().stream()
+                                .mapToLong(value)
+                                .sum())
+                .register(context.getMeterRegistry());
+    }
+}

@@ -1,0 +1,145 @@
+package io.sentinelsync.storage;
+
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.FakeClusterContext;
+import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.storage.service.PartitionController;
+import io.sentinelsync.storage.service.StorageAdmin;
+import io.sentinelsync.storage.service.StorageClient;
+import io.sentinelsync.storage.service.StorageService;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
+/** Storage nodes in one JVM with real RPC and databases, around one model stream and in-memory metadata. */
+final class StorageTestCluster implements AutoCloseable {
+    static final StreamId STREAM_ID = new StreamId(0xabc);
+
+    final ModelStream model = new ModelStream(1);
+    final FakeMetadata metadata = new FakeMetadata();
+    final AtomicLong purgedIndex = new AtomicLong();
+    final List<String> eventCodes = new CopyOnWriteArrayList<>();
+    final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    final FakeFeeds feeds = new FakeFeeds(model, purgedIndex);
+
+    /** Has no storage role, and runs the controller and the clients. */
+    final ClusterContext coordinator = createContext("coordinator", true);
+
+    final StorageClient client = new StorageClient(coordinator);
+    final StorageAdmin admin;
+    long copyBytesPerSecond = 50_000_000;
+
+    private record Node(ClusterContext context, StorageService service, FakeFeeds feeds) {}
+
+    private final Path directory;
+    private final RocksResources resources = new RocksResources(128 << 20);
+    private final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
+    private final PartitionController controller;
+
+    StorageTestCluster(Path directory) {
+        this.directory = directory;
+        metadata.update((snapshot, changes) -> changes.put(
+                StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
+        controller = PartitionController.start(coordinator, feeds, createSettings("coordinator"));
+        admin = new StorageAdmin(coordinator, feeds, createSettings("coordinator"));
+    }
+
+    void startNodes(String... names) {
+        for (String name : names) {
+            startNode(name);
+        }
+    }
+
+    private void startNode(String name) {
+        ClusterContext context = createContext(name, false);
+        var nodeFeeds = new FakeFeeds(model, purgedIndex);
+        nodes.put(
+                context.getNodeId(),
+                new Node(
+                        context, StorageService.start(context, nodeFeeds, resources, createSettings(name)), nodeFeeds));
+        NodeRecord record =
+                NodeRecord.createActive(context.getNodeId(), context.getRpc().getAddress(), "", Set.of(Role.STORAGE));
+        metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(name), record));
+    }
+
+    void stopNode(String name) {
+        Node node = nodes.remove(new NodeId(name));
+        node.context().getRpc().close();
+        node.service().close();
+    }
+
+    void updateNode(String name, UnaryOperator<NodeRecord> update) {
+        MetadataKey<NodeRecord> key = NodeRecord.TABLE.getKey(name);
+        metadata.update((snapshot, changes) ->
+                changes.put(key, update.apply(snapshot.get(key).orElseThrow())));
+    }
+
+    FakeFeeds getFeeds(String name) {
+        return nodes.get(new NodeId(name)).feeds();
+    }
+
+    Rpc getRpc(String name) {
+        return nodes.get(new NodeId(name)).context().getRpc();
+    }
+
+    Optional<ReplicaStatistics> findReplica(String name) {
+        return nodes.get(new NodeId(name)).service().getStatistics().findReplica(STREAM_ID);
+    }
+
+    Path getDirectory(String name) {
+        return directory.resolve(name);
+    }
+
+    /** Purges what the running nodes have flushed, as the log does once stopped nodes exceed its size cap. */
+    void purgeFlushedEntries() {
+        long flushedIndex = nodes.values().stream()
+                .mapToLong(node -> node.feeds().getFlushedIndex())
+                .min()
+                .orElse(0);
+        purgedIndex.accumulateAndGet(
+                Math.min(flushedIndex, model.getHead().position().index()), Math::max);
+    }
+
+    @Override
+    public void close() {
+        controller.close();
+        nodes.keySet().forEach(nodeId -> stopNode(nodeId.value()));
+        coordinator.getRpc().close();
+        resources.close();
+    }
+
+    private StorageSettings createSettings(String name) {
+        return new StorageSettings(
+                getDirectory(name),
+                3,
+                Duration.ofMillis(500),
+                Duration.ofMillis(500),
+                Duration.ofDays(30),
+                copyBytesPerSecond,
+                Duration.ofSeconds(2));
+    }
+
+    private ClusterContext createContext(String name, boolean isCoordinator) {
+        return new FakeClusterContext(
+                new NodeId(name), metadata, this::isRunning, isCoordinator, eventCodes::add, fatalErrors::add);
+    }
+
+    private boolean isRunning(NodeId nodeId) {
+        return nodes.containsKey(nodeId);
+    }
+}

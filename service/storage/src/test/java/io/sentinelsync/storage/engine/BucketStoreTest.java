@@ -1,0 +1,251 @@
+package io.sentinelsync.storage.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rocksdb.RocksBatch;
+import io.sentinelsync.rocksdb.RocksCursor;
+import io.sentinelsync.rocksdb.RocksFamily;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.rocksdb.RocksStore;
+import io.sentinelsync.storage.BucketPage;
+import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.ModelClient;
+import io.sentinelsync.storage.ModelStream;
+import io.sentinelsync.storage.StorageError;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.Operation;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BucketStoreTest {
+    private static final String BUCKET = "jobs[\"u1\"]";
+
+    private final RocksResources resources = new RocksResources(64 << 20);
+    private final ModelStream model = new ModelStream(1);
+    private CompactionBounds bounds = CompactionBounds.NONE;
+    private BucketStore store;
+
+    @TempDir
+    Path directory;
+
+    static BitSet getAllPartitions() {
+        var partitions = new BitSet();
+        partitions.set(0, Buckets.PARTITION_COUNT);
+        return partitions;
+    }
+
+    static int countKeys(RocksStore database, RocksFamily family) {
+        int count = 0;
+        try (RocksCursor cursor = database.openCursor(family, new byte[1], null)) {
+            for (; cursor.isValid(); cursor.next()) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    @BeforeEach
+    void openStore() {
+        store = BucketStore.open(resources, directory, EngineLimits.DEFAULT);
+        store.initializePartitions(getAllPartitions());
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+        resources.close();
+    }
+
+    @Test
+    void newClientDownloadsTwoRowsAfter100000UpdatesBesideAnUntouchedRow() {
+        model.putRow(BUCKET, 0, 100);
+        for (int entryCount = 0; entryCount < 1000; entryCount++) {
+            IntStream.range(0, 100).forEach(update -> model.putRow(BUCKET, 1, 100));
+            publishCheckpoint();
+        }
+        compactStore(model.getHead().checkpointId(), 0);
+
+        assertThat(syncClient(new ModelClient(BUCKET)))
+                .containsExactlyInAnyOrder(Operation.Kind.PUT, Operation.Kind.MOVE, Operation.Kind.PUT);
+        store.flush();
+        new PackCollector(store).collectGarbage();
+        store.reclaimDiskSpace();
+        assertThat(store.getDiskBytes() - store.getResumeDataBytes()).isLessThan(20_000);
+        assertThat(store.getResumeDataBytes()).isLessThan(6 * 100_000);
+    }
+
+    @Test
+    void storesRowOnceForAllItsBucketsAndKeepsItForTheLastOne() {
+        store.enableSharedRows();
+        model.putRow(BUCKET, 0, 10);
+        publishCheckpoint();
+        List<String> buckets = IntStream.range(0, 2000)
+                .mapToObj(index -> "readers[%d]".formatted(index))
+                .toList();
+        for (int version = 0; version < 3; version++) {
+            model.putSharedRow(buckets, 1, 50_000);
+            publishCheckpoint();
+        }
+        store.flush();
+        assertThat(store.getDiskBytes()).isLessThan(1_000_000);
+        assertThat(syncClient(new ModelClient(buckets.get(1000)))).containsOnlyOnce(Operation.Kind.PUT);
+
+        buckets.subList(0, 1999).forEach(bucket -> model.removeRow(bucket, 1));
+        publishCheckpoint();
+        compactStore(model.getHead().checkpointId(), 0);
+        new PackCollector(store).collectGarbage();
+        assertThat(countKeys(store.getDatabase(), Families.RELOCATED_PACKS)).isPositive();
+        assertThat(syncClient(new ModelClient(buckets.get(1999)))).containsOnlyOnce(Operation.Kind.PUT);
+    }
+
+    @Test
+    void newClientSkipsVersionsThatAreNotCompactedYet() {
+        IntStream.range(0, 50).forEach(update -> model.putRow(BUCKET, update % 2, 10));
+        model.removeRow(BUCKET, 0);
+        publishCheckpoint();
+
+        assertThat(syncClient(new ModelClient(BUCKET))).containsExactly(Operation.Kind.PUT, Operation.Kind.MOVE);
+    }
+
+    @Test
+    void servesRowOfCheckpointThatAnUnpublishedOperationSupersedes() {
+        model.putRow(BUCKET, 0, 10);
+        model.putRow(BUCKET, 1, 10);
+        long checkpointId = publishCheckpoint();
+        model.removeRow(BUCKET, 0);
+        IntStream.range(0, 5000).forEach(update -> model.putRow(BUCKET, 1, 10));
+        store.applyEntry(model.commitEntry(false));
+        compactStore(checkpointId, checkpointId);
+
+        assertThat(syncClient(new ModelClient(BUCKET))).containsExactly(Operation.Kind.PUT, Operation.Kind.PUT);
+    }
+
+    @Test
+    void clientAtResumeFloorGetsCompactedRemove() {
+        ModelClient client = syncClientBeforeRemove();
+        compactStore(model.getHead().checkpointId(), client.getRange().afterOpId());
+
+        assertThat(syncClient(client)).containsExactly(Operation.Kind.REMOVE);
+        assertThat(syncClient(new ModelClient(BUCKET))).containsExactly(Operation.Kind.PUT, Operation.Kind.MOVE);
+    }
+
+    @Test
+    void clientBelowResumeFloorGetsClearAndWholeBucket() {
+        ModelClient client = syncClientBeforeRemove();
+        compactStore(model.getHead().checkpointId(), model.getHead().checkpointId());
+
+        assertThat(countKeys(store.getDatabase(), Families.HISTORY)).isZero();
+        assertThat(syncClient(client)).containsExactly(Operation.Kind.CLEAR, Operation.Kind.PUT, Operation.Kind.MOVE);
+    }
+
+    @Test
+    void clientBelowResumeFloorKeepsUnchangedBucket() {
+        ModelClient client = syncClientBeforeRemove();
+        syncClient(client);
+        long checkpointId = publishCheckpoint();
+        compactStore(checkpointId, checkpointId);
+
+        assertThat(syncClient(client)).isEmpty();
+    }
+
+    @Test
+    void downloadThatCompactionOvertakesKeepsItsProgress() {
+        IntStream.range(0, 10_000).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+        long firstCheckpointId = publishCheckpoint();
+        compactStore(firstCheckpointId, firstCheckpointId);
+        var client = new ModelClient(BUCKET);
+        client.applyPage(readPage(client.getRange(), firstCheckpointId), firstCheckpointId);
+        IntStream.range(5000, 10_000).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+        compactStore(publishCheckpoint(), firstCheckpointId);
+
+        assertThatThrownBy(() -> readPage(client.getRange(), firstCheckpointId))
+                .matches(failure -> ServiceException.hasCode(failure, StorageError.READ_POINT_COMPACTED));
+        assertThat(syncClient(client))
+                .doesNotContain(Operation.Kind.CLEAR)
+                .filteredOn(Operation.Kind.PUT::equals)
+                .hasSize(10_000);
+    }
+
+    @Test
+    void refusesEntryThatWasAlreadyApplied() {
+        model.putRow(BUCKET, 0, 10);
+        FeedEntry entry = model.commitEntry(true);
+        store.applyEntry(entry);
+
+        assertThatThrownBy(() -> store.applyEntry(entry)).hasMessageContaining("is not above previousOpId");
+        assertThat(syncClient(new ModelClient(BUCKET))).containsExactly(Operation.Kind.PUT);
+    }
+
+    @Test
+    void discardsImportThatACrashInterrupted() {
+        store.dropPartitions(getAllPartitions());
+        store.beginImport(getAllPartitions(), model.commitEntry(true).head());
+        model.putRow(BUCKET, 0, 10);
+        publishCheckpoint();
+        store.flush();
+        store.close();
+        store = BucketStore.open(resources, directory, EngineLimits.DEFAULT);
+
+        assertThat(store.getPartitions().getSubscribed().cardinality()).isZero();
+        assertThat(countKeys(store.getDatabase(), Families.HEADS)).isZero();
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() {
+        try (RocksBatch batch = store.getDatabase().createBatch()) {
+            batch.put(Families.STATE, "head".getBytes(UTF_8), new byte[] {99});
+            batch.commit();
+        }
+        store.flush();
+        store.close();
+
+        assertThatThrownBy(() -> BucketStore.open(resources, directory, EngineLimits.DEFAULT))
+                .hasMessageContaining("bucket storage has format version 99");
+    }
+
+    private ModelClient syncClientBeforeRemove() {
+        model.putRow(BUCKET, 0, 10);
+        model.putRow(BUCKET, 1, 10);
+        publishCheckpoint();
+        var client = new ModelClient(BUCKET);
+        syncClient(client);
+        model.removeRow(BUCKET, 0);
+        publishCheckpoint();
+        return client;
+    }
+
+    private long publishCheckpoint() {
+        store.applyEntry(model.commitEntry(true));
+        return model.getHead().checkpointId();
+    }
+
+    private void compactStore(long horizonOpId, long floorOpId) {
+        bounds = new CompactionBounds(horizonOpId, floorOpId);
+        new Compactor(store).compactBuckets(bounds, Integer.MAX_VALUE);
+    }
+
+    private List<Operation.Kind> syncClient(ModelClient client) {
+        long checkpointId = model.getHead().checkpointId();
+        return client.syncToCheckpoint(model, checkpointId, range -> readPage(range, checkpointId)).stream()
+                .map(Operation::kind)
+                .toList();
+    }
+
+    private BucketPage readPage(BucketRange range, long checkpointId) {
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            return snapshot.readPages(List.of(range), checkpointId, 64 << 10, bounds)
+                    .get(0)
+                    .orElseThrow();
+        }
+    }
+}

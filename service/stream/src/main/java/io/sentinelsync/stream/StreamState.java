@@ -1,0 +1,33 @@
+package io.sentinelsync.stream;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import java.util.Locale;
+
+/** What a stream is doing. It publishes checkpoints only while STREAMING. */
+public enum StreamState {
+    SNAPSHOTTING,
+    STREAMING,
+    RESNAPSHOTTING,
+    STALLED,
+    RETIRED;
+
+    private static final StreamState[] VALUES = values();
+
+    /** Writes the ordinal, so the declaration order is part of the log format. */
+    @SuppressWarnings("EnumOrdinal")
+    public void writeTo(BinaryWriter writer) {
+        writer.writeByte(ordinal());
+    }
+
+    public static StreamState readFrom(BinaryReader reader) {
+        return VALUES[reader.readByte()];
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,370 @@
+package io.sentinelsync.stream.feed;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.core.trace.TracePoint;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
+import io.sentinelsync.stream.feed.FeedProtocol.Open;
+import io.sentinelsync.stream.feed.FeedProtocol.Push;
+import io.sentinelsync.stream.feed.FeedProtocol.Update;
+import io.sentinelsync.stream.feed.MemberLocator.LocatedMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's side of one bucket feed. It moves to another member after any failure. Confined to its executor. */
+final class BucketFeedClient implements BucketFeed {
+    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(450).toNanos();
+    private static final long LIVE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long RENEWAL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** One subscription on one member. */
+    private static final class Session {
+        final long subscriptionId = ThreadLocalRandom.current().nextLong();
+        final Address member;
+        MemberRole role;
+        long sequence;
+        long consumedBytes;
+        long reportedBytes;
+        volatile long roundTripNanos;
+        long updatedAtNanos = System.nanoTime();
+
+        /** Set on the I/O thread, so that a busy executor is not mistaken for a silent member. */
+        volatile long receivedAtNanos = updatedAtNanos;
+
+        Session(LocatedMember located) {
+            member = located.address();
+            role = located.role();
+        }
+    }
+
+    private final StreamId streamId;
+    private final Rpc rpc;
+    private final MemberLocator locator;
+    private final AtomicLong seenIndex;
+    private final Map<Long, Consumer<Push>> receivers;
+    private final Executor executor;
+    private final BucketListener listener;
+    private final Timer stageTimer;
+    private final TraceLog trace;
+    private final ScheduledFuture<?> timer;
+    private final Set<String> buckets = new HashSet<>();
+    private final Set<String> changedBuckets = new LinkedHashSet<>();
+
+    private final Multiset<Long> userKeys = HashMultiset.create();
+    private final Set<Long> changedUserKeys = new LinkedHashSet<>();
+    /** The filter version that adds each unacknowledged bucket, in ascending order. */
+    private final Map<String, Long> unacknowledged = new LinkedHashMap<>();
+
+    private @Nullable Session session;
+    private @Nullable StreamHead head;
+    private long filterVersion;
+    private boolean isLocating;
+    private boolean isProbeScheduled;
+    private long leaderHeardAtNanos = System.nanoTime();
+    private boolean isUpdateScheduled;
+
+    /** Timeouts since the last progress. Each extends the next, so that a slow link can deliver a large entry. */
+    private int timeoutCount;
+
+    private volatile long liveUntilNanos = System.nanoTime();
+    private volatile boolean isClosed;
+
+    BucketFeedClient(
+            StreamId streamId,
+            Rpc rpc,
+            MemberLocator locator,
+            Map<Long, Consumer<Push>> receivers,
+            AtomicLong seenIndex,
+            Executor executor,
+            BucketListener listener,
+            Timer stageTimer,
+            TraceLog trace) {
+        this.trace = trace;
+        this.streamId = streamId;
+        this.rpc = rpc;
+        this.locator = locator;
+        this.seenIndex = seenIndex;
+        this.receivers = receivers;
+        this.executor = executor;
+        this.listener = listener;
+        this.stageTimer = stageTimer;
+        timer = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(),
+                () -> executor.execute(this::handleTick),
+                0,
+                FeedProtocol.HEARTBEAT_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void addBuckets(Collection<String> added) {
+        for (String bucket : added) {
+            if (buckets.add(bucket)) {
+                unacknowledged.put(bucket, filterVersion + 1);
+                recordChange(changedBuckets, bucket);
+            }
+        }
+    }
+
+    @Override
+    public void removeBuckets(Collection<String> removed) {
+        for (String bucket : removed) {
+            if (buckets.remove(bucket)) {
+                unacknowledged.remove(bucket);
+                recordChange(changedBuckets, bucket);
+            }
+        }
+    }
+
+    @Override
+    public void prioritizeUser(long userKey) {
+        if (userKeys.add(userKey, 1) == 0) {
+            recordChange(changedUserKeys, userKey);
+        }
+    }
+
+    @Override
+    public void releaseUser(long userKey) {
+        if (userKeys.remove(userKey, 1) == 1) {
+            // Sent with the next renewal of the lease.
+            changedUserKeys.add(userKey);
+        }
+    }
+
+    @Override
+    public boolean isLive() {
+        return liveUntilNanos - System.nanoTime() > 0;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        timer.cancel(false);
+        executor.execute(this::closeSession);
+    }
+
+    private <T> void recordChange(Set<T> changes, T element) {
+        changes.add(element);
+        if (!isUpdateScheduled) {
+            isUpdateScheduled = true;
+            executor.execute(this::sendUpdate);
+        }
+    }
+
+    private void handleTick() {
+        long nowNanos = System.nanoTime();
+        if (session != null && nowNanos - session.receivedAtNanos > SILENCE_TIMEOUT_NANOS * (1 + timeoutCount)) {
+            timeoutCount = Math.min(timeoutCount + 1, 8);
+            closeSession();
+        }
+        if (session != null && nowNanos - session.updatedAtNanos > RENEWAL_INTERVAL_NANOS) {
+            sendUpdate();
+        }
+        if (!isLocating && (session == null || !session.role.isLeader())) {
+            isLocating = true;
+            searchMember().thenRunAsync(() -> isLocating = false, executor);
+        }
+        if (!isProbeScheduled && isProbeDue(nowNanos)) {
+            probeForLeader();
+        }
+    }
+
+    private boolean isProbeDue(long nowNanos) {
+        return !isClosed
+                && LeaderSearch.isProbeDue(nowNanos - leaderHeardAtNanos, session != null && session.role.isLeader());
+    }
+
+    private void probeForLeader() {
+        searchMember();
+        isProbeScheduled = true;
+        CompletableFuture.delayedExecutor(LeaderSearch.PROBE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS, executor)
+                .execute(() -> {
+                    isProbeScheduled = false;
+                    if (isProbeDue(System.nanoTime())) {
+                        probeForLeader();
+                    }
+                });
+    }
+
+    /** The result also completes normally if no member responds. */
+    private CompletableFuture<?> searchMember() {
+        return locator.findMember(streamId)
+                .handleAsync(
+                        (member, failure) -> {
+                            if (failure == null && !isClosed && shouldMoveTo(member)) {
+                                openSession(member);
+                            }
+                            return true;
+                        },
+                        executor);
+    }
+
+    private boolean shouldMoveTo(LocatedMember member) {
+        return session == null
+                || (!member.address().equals(session.member)
+                        && LeaderSearch.shouldMove(
+                                session.role, System.nanoTime() - session.receivedAtNanos, member.role()));
+    }
+
+    private void openSession(LocatedMember member) {
+        closeSession();
+        var opened = new Session(member);
+        session = opened;
+        receivers.put(opened.subscriptionId, push -> {
+            long receivedAtNanos = System.nanoTime();
+            opened.receivedAtNanos = receivedAtNanos;
+            executor.execute(() -> handlePush(opened, push, receivedAtNanos));
+        });
+        changedBuckets.clear();
+        changedUserKeys.clear();
+        var filter = new Update(
+                streamId,
+                opened.subscriptionId,
+                ++filterVersion,
+                0,
+                List.copyOf(buckets),
+                List.of(),
+                List.copyOf(userKeys.elementSet()),
+                List.of());
+        callMember(opened, FeedProtocol.OPEN, new Open(filter, rpc.getAddress(), head));
+    }
+
+    private void closeSession() {
+        if (session != null) {
+            receivers.remove(session.subscriptionId);
+            session = null;
+        }
+    }
+
+    private void sendUpdate() {
+        isUpdateScheduled = false;
+        Session current = session;
+        if (current == null) {
+            return;
+        }
+        List<String> added = new ArrayList<>();
+        List<String> removed = new ArrayList<>();
+        if (!changedBuckets.isEmpty()) {
+            filterVersion++;
+            changedBuckets.forEach(bucket -> (buckets.contains(bucket) ? added : removed).add(bucket));
+            changedBuckets.clear();
+        }
+        List<Long> addedUserKeys = new ArrayList<>();
+        List<Long> removedUserKeys = new ArrayList<>();
+        changedUserKeys.forEach(userKey -> (userKeys.contains(userKey) ? addedUserKeys : removedUserKeys).add(userKey));
+        changedUserKeys.clear();
+        current.updatedAtNanos = System.nanoTime();
+        current.reportedBytes = current.consumedBytes;
+        callMember(
+                current,
+                FeedProtocol.UPDATE,
+                new Update(
+                        streamId,
+                        current.subscriptionId,
+                        filterVersion,
+                        current.consumedBytes,
+                        added,
+                        removed,
+                        addedUserKeys,
+                        removedUserKeys));
+    }
+
+    private <Q> void callMember(Session target, RpcMethod<Q, Boolean> method, Q request) {
+        long sentAtNanos = System.nanoTime();
+        rpc.call(target.member, method, request, CALL_TIMEOUT)
+                .whenComplete((response, failure) -> target.roundTripNanos = System.nanoTime() - sentAtNanos)
+                .exceptionallyAsync(
+                        failure -> {
+                            if (target.equals(session)) {
+                                closeSession();
+                            }
+                            return false;
+                        },
+                        executor);
+    }
+
+    private void handlePush(Session sender, Push push, long receivedAtNanos) {
+        if (isClosed || !sender.equals(session)) {
+            return;
+        }
+        if (push.sequence() != ++sender.sequence) {
+            closeSession();
+            return;
+        }
+        sender.role = push.role();
+        if (push.role().isLeader()) {
+            leaderHeardAtNanos = receivedAtNanos;
+        }
+        sender.consumedBytes += push.entry().estimateSize();
+        if (push.role().knowsLeader()) {
+            liveUntilNanos = sender.receivedAtNanos + LIVE_TIMEOUT_NANOS;
+        }
+        StreamHead newHead = push.entry().head();
+        if (!newHead.equals(head)) {
+            timeoutCount = 0;
+        }
+        if (head != null && newHead.position().index() < head.position().index()) {
+            // The log has lost the entries that this node saw. A restarting member would otherwise wait for them.
+            seenIndex.set(0);
+        }
+        head = newHead;
+        seenIndex.accumulateAndGet(newHead.position().index(), Math::max);
+        for (ObservedRequest request : push.entry().requests()) {
+            if (userKeys.contains(request.userKey())) {
+                trace.recordEvent(TracePoint.NOTIFIED, request.nonce(), request.checkpointId());
+            }
+        }
+        if (push.isGap()) {
+            listener.onGap(newHead);
+        } else {
+            listener.onEntry(push.entry());
+        }
+        if (!push.entry().requests().isEmpty()) {
+            // Clocks of different nodes are not comparable, so half of the last round trip estimates the transit time.
+            stageTimer.record(sender.roundTripNanos / 2 + System.nanoTime() - receivedAtNanos, TimeUnit.NANOSECONDS);
+        }
+        acknowledgeBuckets(push.filterVersion(), newHead);
+        if (sender.consumedBytes - sender.reportedBytes > FeedProtocol.WINDOW_BYTES / 4) {
+            sendUpdate();
+        }
+    }
+
+    private void acknowledgeBuckets(long appliedFilterVersion, StreamHead at) {
+        if (unacknowledged.isEmpty()) {
+            return;
+        }
+        List<String> acknowledged = unacknowledged.entrySet().stream()
+                .takeWhile(bucket -> bucket.getValue() <= appliedFilterVersion)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!acknowledged.isEmpty()) {
+            acknowledged.forEach(unacknowledged::remove);
+            listener.onSubscribed(acknowledged, at);
+        }
+    }
+}

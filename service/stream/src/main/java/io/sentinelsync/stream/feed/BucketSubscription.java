@@ -1,0 +1,177 @@
+package io.sentinelsync.stream.feed;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
+import io.sentinelsync.stream.feed.FeedProtocol.Open;
+import io.sentinelsync.stream.feed.FeedProtocol.Push;
+import io.sentinelsync.stream.feed.FeedProtocol.Update;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A member's side of one bucket feed: decides which messages each entry yields. A busy feed is paced: its entries are
+ * merged until they are released, twice a tick, or until one has a request of a prioritized user. Not thread-safe.
+ */
+final class BucketSubscription {
+    private static final int MAX_PENDING_BYTES = 64 << 10;
+
+    private final long subscriptionId;
+
+    /** An index of all subscriptions would save lookups, but updating it delays the I/O thread when all gateways resubscribe. */
+    private final Set<String> buckets;
+
+    private final Function<LogPosition, MemberRole> roleAtPosition;
+    private final Consumer<Push> sender;
+    private final Set<Long> userKeys;
+    private List<Operation> pendingOperations = new ArrayList<>();
+    private List<ObservedRequest> pendingRequests = new ArrayList<>();
+    private int pendingBytes;
+    private boolean hasPendingEntry;
+    private boolean isPaced;
+    private StreamHead cursor;
+    private long filterVersion;
+    private long sequence;
+    private long sentBytes;
+    private long consumedBytes;
+
+    /** The highest operation ID that the subscriber may hold without a checkpoint that covers it. */
+    private long unpublishedOpId;
+
+    private long sequenceAtLastTick;
+    private int ticksSinceUpdate;
+
+    BucketSubscription(Open request, Function<LogPosition, MemberRole> roleAtPosition, Consumer<Push> sender) {
+        this.subscriptionId = request.filter().subscriptionId();
+        this.buckets = new HashSet<>(request.filter().added());
+        this.filterVersion = request.filter().filterVersion();
+        this.cursor = requireNonNullElse(request.after(), StreamHead.INITIAL);
+        this.unpublishedOpId = cursor.lastOpId();
+        this.userKeys = new HashSet<>(request.filter().addedUserKeys());
+        this.roleAtPosition = roleAtPosition;
+        this.sender = sender;
+    }
+
+    LogPosition getPosition() {
+        return cursor.position();
+    }
+
+    boolean hasWindow() {
+        return sentBytes - consumedBytes < FeedProtocol.WINDOW_BYTES;
+    }
+
+    void applyUpdate(Update update) {
+        ticksSinceUpdate = 0;
+        consumedBytes = update.consumedBytes();
+        update.removedUserKeys().forEach(userKeys::remove);
+        userKeys.addAll(update.addedUserKeys());
+        if (update.filterVersion() != filterVersion) {
+            if (update.filterVersion() != filterVersion + 1) {
+                throw new ServiceException(
+                        FeedError.FEED_UNAVAILABLE,
+                        "filterVersion=%d does not follow %d.".formatted(update.filterVersion(), filterVersion));
+            }
+            filterVersion++;
+            update.removed().forEach(buckets::remove);
+            buckets.addAll(update.added());
+            unpublishedOpId = cursor.lastOpId();
+            flushEntries();
+        } else if (hasPrioritizedRequest(pendingRequests)) {
+            flushEntries();
+        }
+    }
+
+    /** Advances past {@code entry}, which must directly follow {@link #getPosition}. */
+    void sendEntry(FeedEntry entry) {
+        StreamHead previous = cursor;
+        boolean changesState = entry.head().state() != previous.state();
+        if (changesState && hasPendingEntry) {
+            flushEntries();
+        }
+        cursor = entry.head();
+        if (previous.hasIncompleteSnapshot() && !cursor.hasIncompleteSnapshot()) {
+            sendGap(cursor);
+        } else if (cursor.checkpointId() > 0 || !cursor.hasIncompleteSnapshot()) {
+            long maxOpId = cursor.hasIncompleteSnapshot() ? cursor.checkpointId() : Long.MAX_VALUE;
+            for (Operation operation : entry.operations()) {
+                if (operation.opId() <= maxOpId && buckets.contains(operation.bucket())) {
+                    pendingOperations.add(operation);
+                    pendingBytes += operation.estimateSize();
+                    unpublishedOpId = operation.opId();
+                }
+            }
+        }
+        boolean publishesOperations =
+                cursor.checkpointId() > previous.checkpointId() && unpublishedOpId > previous.checkpointId();
+        pendingRequests.addAll(entry.requests());
+        hasPendingEntry |=
+                publishesOperations || changesState || !pendingOperations.isEmpty() || !pendingRequests.isEmpty();
+        boolean canWait = isPaced
+                && !changesState
+                && !cursor.hasIncompleteSnapshot()
+                && pendingBytes < MAX_PENDING_BYTES
+                && !hasPrioritizedRequest(entry.requests());
+        if (hasPendingEntry && !canWait) {
+            flushEntries();
+            isPaced = true;
+        }
+    }
+
+    void sendGap(StreamHead head) {
+        if (hasPendingEntry) {
+            flushEntries();
+        }
+        cursor = head;
+        unpublishedOpId = head.lastOpId();
+        sendMessage(true);
+    }
+
+    /** Sends the pending entries as one, or a heartbeat if there are none. */
+    void flushEntries() {
+        sendMessage(false);
+    }
+
+    /** Sends the entries that pacing has held. A feed that has none sends its next entry at once. */
+    void releasePacedEntries() {
+        isPaced = hasPendingEntry;
+        if (hasPendingEntry) {
+            flushEntries();
+        }
+    }
+
+    /** Flushes if entries are pending or the feed was silent, and returns the number of ticks since the last update. */
+    int handleTick() {
+        releasePacedEntries();
+        if (sequence == sequenceAtLastTick) {
+            flushEntries();
+        }
+        sequenceAtLastTick = sequence;
+        return ++ticksSinceUpdate;
+    }
+
+    private boolean hasPrioritizedRequest(List<ObservedRequest> requests) {
+        return Iterables.any(requests, request -> userKeys.contains(request.userKey()));
+    }
+
+    private void sendMessage(boolean isGap) {
+        var entry = new FeedEntry(cursor, pendingOperations, pendingRequests);
+        pendingOperations = new ArrayList<>();
+        pendingRequests = new ArrayList<>();
+        pendingBytes = 0;
+        hasPendingEntry = false;
+        sentBytes += entry.estimateSize();
+        sender.accept(new Push(
+                subscriptionId, ++sequence, filterVersion, isGap, roleAtPosition.apply(cursor.position()), entry));
+    }
+}

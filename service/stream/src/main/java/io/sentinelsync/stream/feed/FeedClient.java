@@ -1,0 +1,153 @@
+package io.sentinelsync.stream.feed;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ConfirmationStage;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.StreamHead;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Implements {@link Feeds} over RPC. */
+public final class FeedClient implements Feeds, AutoCloseable {
+    private static final long REPORT_INTERVAL_MILLIS = 500;
+
+    /** An unchanged report is repeated for members that have restarted since. */
+    private static final int INTERVALS_PER_REPEATED_REPORT = 4;
+
+    private final NodeId nodeId;
+    private final Rpc rpc;
+    private final Supplier<FeatureLevel> featureLevel;
+
+    private final MemberLocator locator;
+    private final Timer stageTimer;
+    private final TraceLog trace;
+    private final Map<Long, Consumer<FeedProtocol.Push>> receivers = new ConcurrentHashMap<>();
+    private final Map<StreamId, HeadReader> headReaders = new ConcurrentHashMap<>();
+    private final Map<StreamId, StorageProgress> latestProgress = new ConcurrentHashMap<>();
+    private final Map<StreamId, StorageProgress> sentProgress = new ConcurrentHashMap<>();
+    private final AtomicLong reportIntervalCount = new AtomicLong();
+    private final Map<StreamId, AtomicLong> seenIndexes = new ConcurrentHashMap<>();
+    private final ScheduledFuture<?> timer;
+
+    FeedClient(
+            NodeId nodeId,
+            Rpc rpc,
+            Supplier<FeatureLevel> featureLevel,
+            Function<StreamId, List<Address>> memberLookup,
+            MeterRegistry meters,
+            TraceLog trace) {
+        this.trace = trace;
+        this.stageTimer = ConfirmationStage.FEED.registerTimer(meters);
+        this.nodeId = nodeId;
+        this.rpc = rpc;
+        this.featureLevel = featureLevel;
+        this.locator = new MemberLocator(rpc, memberLookup);
+        FeedProtocol.ENTRY_METHODS.forEach(methods -> rpc.register(methods.push(), push -> {
+            receivers.getOrDefault(push.subscriptionId(), unused -> {}).accept(push);
+            return CompletableFuture.completedFuture(true);
+        }));
+        timer = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(),
+                this::sendReports,
+                REPORT_INTERVAL_MILLIS,
+                REPORT_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    public static FeedClient start(ClusterContext context) {
+        var client = new FeedClient(
+                context.getNodeId(),
+                context.getRpc(),
+                () -> context.getMetadata().getSnapshot().getFeatureLevel(),
+                streamId -> context.getMetadata()
+                        .getSnapshot()
+                        .get(StreamPlacement.TABLE.getKey(streamId))
+                        .map(placement -> placement.members().stream()
+                                .map(Member::address)
+                                .toList())
+                        .orElse(List.of()),
+                context.getMeterRegistry(),
+                context.getTraceLog());
+        context.getRaftHost()
+                .addWitness(
+                        groupId -> client.getSeenIndex(new StreamId(groupId)).get());
+        return client;
+    }
+
+    @Override
+    public CompletableFuture<StreamHead> readLatestHead(StreamId streamId) {
+        return getHeadReader(streamId).readLatestHead();
+    }
+
+    @Override
+    public PartitionFeed subscribePartitions(
+            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
+        getSeenIndex(streamId).accumulateAndGet(after.index(), Math::max);
+        return new PartitionFeedClient(
+                new FeedProtocol.PartitionRead(streamId, partitions, after),
+                rpc,
+                featureLevel,
+                locator,
+                getHeadReader(streamId),
+                getSeenIndex(streamId),
+                listener);
+    }
+
+    @Override
+    public void reportProgress(StreamId streamId, StorageProgress progress) {
+        latestProgress.put(streamId, progress);
+    }
+
+    @Override
+    public BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
+        return new BucketFeedClient(
+                streamId, rpc, locator, receivers, getSeenIndex(streamId), executor, listener, stageTimer, trace);
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+    }
+
+    private HeadReader getHeadReader(StreamId streamId) {
+        return headReaders.computeIfAbsent(streamId, id -> new HeadReader(id, rpc, locator));
+    }
+
+    /** Returns the highest index that this node has received, which is evidence for the restart rule (I9). */
+    private AtomicLong getSeenIndex(StreamId streamId) {
+        return seenIndexes.computeIfAbsent(streamId, id -> new AtomicLong());
+    }
+
+    private void sendReports() {
+        if (reportIntervalCount.incrementAndGet() % INTERVALS_PER_REPEATED_REPORT == 0) {
+            sentProgress.clear();
+        }
+        latestProgress.forEach((streamId, progress) -> {
+            if (!progress.equals(sentProgress.put(streamId, progress))) {
+                var report = FeedProtocol.FlushReport.fromProgress(streamId, nodeId, progress);
+                locator.getMembers(streamId).forEach(member -> rpc.send(member, FeedProtocol.REPORT_FLUSH, report));
+            }
+        });
+    }
+}

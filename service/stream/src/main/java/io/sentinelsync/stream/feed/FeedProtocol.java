@@ -1,0 +1,243 @@
+package io.sentinelsync.stream.feed;
+
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.Lane;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.StreamHead;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between {@link FeedClient} and {@link FeedServer}. */
+final class FeedProtocol {
+    static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
+    /** The bytes of a bucket feed that can be sent but not yet consumed. */
+    static final int WINDOW_BYTES = 16 << 20;
+
+    private static final Codec<StreamId> STREAM_ID =
+            new Codec<>((id, writer) -> writer.writeLong(id.value()), reader -> new StreamId(reader.readLong()));
+
+    static final RpcMethod<StreamId, MemberState> GET_STATE = new RpcMethod<>(
+            "feed.getState", Lane.CONTROL, STREAM_ID, new Codec<>(MemberState::writeTo, MemberState::readFrom));
+    static final RpcMethod<StreamId, StreamHead> READ_LATEST_HEAD =
+            new RpcMethod<>("feed.readLatestHead", Lane.CONTROL, STREAM_ID, StreamHead.CODEC);
+    /** Requires feature level 2. */
+    static final RpcMethod<StreamId, StreamHead> READ_UNVERIFIED_HEAD =
+            new RpcMethod<>("feed.readUnverifiedHead", Lane.CONTROL, STREAM_ID, StreamHead.CODEC);
+
+    static final RpcMethod<FlushReport, Boolean> REPORT_FLUSH = new RpcMethod<>(
+            "feed.reportFlush", Lane.CONTROL, Codec.ofJson(FlushReport.class), RpcMethod.ACKNOWLEDGEMENT);
+
+    static final RpcMethod<Open, Boolean> OPEN = new RpcMethod<>(
+            "feed.open", Lane.FEED, new Codec<>(Open::writeTo, Open::readFrom), RpcMethod.ACKNOWLEDGEMENT);
+    static final RpcMethod<Update, Boolean> UPDATE = new RpcMethod<>(
+            "feed.update", Lane.FEED, new Codec<>(Update::writeTo, Update::readFrom), RpcMethod.ACKNOWLEDGEMENT);
+
+    private static final EntryMethods EXPANDED_METHODS = EntryMethods.create(1, FeedEntry.EXPANDED_CODEC);
+    private static final EntryMethods SHARED_METHODS = EntryMethods.create(2, FeedEntry.SHARED_CODEC);
+
+    /** A node serves all of these, and calls those of {@link #selectEntryMethods}. */
+    static final List<EntryMethods> ENTRY_METHODS = List.of(EXPANDED_METHODS, SHARED_METHODS);
+
+    private FeedProtocol() {}
+
+    static EntryMethods selectEntryMethods(FeatureLevel level) {
+        return level.isAtLeast(FeatureLevel.LEVEL_2) ? SHARED_METHODS : EXPANDED_METHODS;
+    }
+
+    /** The methods that carry operations, in one encoding. */
+    record EntryMethods(RpcMethod<PartitionRead, PartitionBatch> readPartitions, RpcMethod<Push, Boolean> push) {
+        static EntryMethods create(int version, Codec<FeedEntry> entryCodec) {
+            return new EntryMethods(
+                    new RpcMethod<>(
+                            "feed.readPartitions",
+                            version,
+                            Lane.BULK,
+                            new Codec<>(PartitionRead::writeTo, PartitionRead::readFrom),
+                            new Codec<>(
+                                    (batch, writer) -> batch.writeTo(writer, entryCodec),
+                                    reader -> PartitionBatch.readFrom(reader, entryCodec))),
+                    new RpcMethod<>(
+                            "feed.push",
+                            version,
+                            Lane.FEED,
+                            new Codec<>(
+                                    (push, writer) -> push.writeTo(writer, entryCodec),
+                                    reader -> Push.readFrom(reader, entryCodec)),
+                            RpcMethod.ACKNOWLEDGEMENT));
+        }
+    }
+
+    record MemberRole(boolean knowsLeader, boolean isLeader) {
+        static final MemberRole ISOLATED = new MemberRole(false, false);
+
+        /** The leader applies an entry first; a member without a known leader receives no entries. */
+        boolean isBetterThan(MemberRole other) {
+            return (isLeader && !other.isLeader) || (knowsLeader && !other.knowsLeader);
+        }
+
+        void writeTo(BinaryWriter writer) {
+            writer.writeBoolean(knowsLeader).writeBoolean(isLeader);
+        }
+
+        static MemberRole readFrom(BinaryReader reader) {
+            return new MemberRole(reader.readBoolean(), reader.readBoolean());
+        }
+    }
+
+    record MemberState(MemberRole role, long headIndex) {
+        void writeTo(BinaryWriter writer) {
+            role.writeTo(writer);
+            writer.writeVarLong(headIndex);
+        }
+
+        static MemberState readFrom(BinaryReader reader) {
+            return new MemberState(MemberRole.readFrom(reader), reader.readVarLong());
+        }
+    }
+
+    /** A {@link StorageProgress} as JSON. Feature level 1 omits and ignores the last two fields. */
+    record FlushReport(
+            StreamId streamId,
+            NodeId nodeId,
+            long index,
+            long appliedIndex,
+            @Nullable String partitions) {
+        static FlushReport fromProgress(StreamId streamId, NodeId nodeId, StorageProgress progress) {
+            BitSet complete = progress.completePartitions();
+            return new FlushReport(
+                    streamId,
+                    nodeId,
+                    progress.flushedIndex(),
+                    progress.appliedIndex(),
+                    complete == null ? null : HexFormat.of().formatHex(complete.toByteArray()));
+        }
+
+        StorageProgress toProgress() {
+            return new StorageProgress(
+                    index,
+                    appliedIndex,
+                    partitions == null ? null : BitSet.valueOf(HexFormat.of().parseHex(partitions)));
+        }
+    }
+
+    record PartitionRead(StreamId streamId, BitSet partitions, LogPosition after) {
+        void writeTo(BinaryWriter writer) {
+            after.writeTo(writer.writeLong(streamId.value()).writeBytes(Bytes.wrap(partitions.toByteArray())));
+        }
+
+        static PartitionRead readFrom(BinaryReader reader) {
+            return new PartitionRead(
+                    new StreamId(reader.readLong()),
+                    BitSet.valueOf(reader.readBytes().toArray()),
+                    LogPosition.readFrom(reader));
+        }
+    }
+
+    /** {@code merged} is null if no entry was committed while the read waited. */
+    record PartitionBatch(boolean hasMore, @Nullable FeedEntry merged) {
+        void writeTo(BinaryWriter writer, Codec<FeedEntry> entryCodec) {
+            writer.writeBoolean(hasMore).writeBoolean(merged != null);
+            if (merged != null) {
+                entryCodec.encoder().accept(merged, writer);
+            }
+        }
+
+        static PartitionBatch readFrom(BinaryReader reader, Codec<FeedEntry> entryCodec) {
+            return new PartitionBatch(
+                    reader.readBoolean(),
+                    reader.readBoolean() ? entryCodec.decoder().apply(reader) : null);
+        }
+    }
+
+    /** Changes a bucket feed's filter, opens its window and renews its lease. */
+    record Update(
+            StreamId streamId,
+            long subscriptionId,
+            long filterVersion,
+            long consumedBytes,
+            List<String> added,
+            List<String> removed,
+            List<Long> addedUserKeys,
+            List<Long> removedUserKeys) {
+        void writeTo(BinaryWriter writer) {
+            writer.writeLong(streamId.value())
+                    .writeLong(subscriptionId)
+                    .writeVarLong(filterVersion)
+                    .writeVarLong(consumedBytes)
+                    .writeStrings(added)
+                    .writeStrings(removed)
+                    .writeList(addedUserKeys, (userKey, output) -> output.writeLong(userKey))
+                    .writeList(removedUserKeys, (userKey, output) -> output.writeLong(userKey));
+        }
+
+        static Update readFrom(BinaryReader reader) {
+            return new Update(
+                    new StreamId(reader.readLong()),
+                    reader.readLong(),
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readStrings(),
+                    reader.readStrings(),
+                    reader.readList(BinaryReader::readLong),
+                    reader.readList(BinaryReader::readLong));
+        }
+    }
+
+    /** Starts a bucket feed with its filter and position together; without a position it starts with a gap. */
+    record Open(Update filter, Address subscriber, @Nullable StreamHead after) {
+        void writeTo(BinaryWriter writer) {
+            filter.writeTo(writer);
+            writer.writeString(subscriber.toString()).writeBoolean(after != null);
+            if (after != null) {
+                after.writeTo(writer);
+            }
+        }
+
+        static Open readFrom(BinaryReader reader) {
+            return new Open(
+                    Update.readFrom(reader),
+                    Address.parse(reader.readString()),
+                    reader.readBoolean() ? StreamHead.readFrom(reader) : null);
+        }
+    }
+
+    /**
+     * One message of a bucket feed.
+     *
+     * @param sequence counts from 1, so that the subscriber detects a lost message
+     * @param filterVersion the filter that applies to all entries after this one
+     */
+    record Push(
+            long subscriptionId, long sequence, long filterVersion, boolean isGap, MemberRole role, FeedEntry entry) {
+        void writeTo(BinaryWriter writer, Codec<FeedEntry> entryCodec) {
+            role.writeTo(writer.writeLong(subscriptionId)
+                    .writeVarLong(sequence)
+                    .writeVarLong(filterVersion)
+                    .writeBoolean(isGap));
+            entryCodec.encoder().accept(entry, writer);
+        }
+
+        static Push readFrom(BinaryReader reader, Codec<FeedEntry> entryCodec) {
+            return new Push(
+                    reader.readLong(),
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readBoolean(),
+                    MemberRole.readFrom(reader),
+                    entryCodec.decoder().apply(reader));
+        }
+    }
+}

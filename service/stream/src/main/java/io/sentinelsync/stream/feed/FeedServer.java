@@ -1,0 +1,149 @@
+package io.sentinelsync.stream.feed;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.FailureCounter;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.MemoryBudget;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.stream.feed.FeedProtocol.FlushReport;
+import io.sentinelsync.stream.feed.FeedProtocol.Update;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Routes feed requests to the publishers of the streams of which this node is a member. */
+public final class FeedServer implements AutoCloseable {
+    private static final int READ_THREAD_COUNT = 4;
+
+    private final NodeId nodeId;
+    private final Rpc rpc;
+    private final Supplier<FeatureLevel> featureLevel;
+
+    private final LongSupplier cacheBytesPerStream;
+    private final Map<StreamId, FeedPublisher> publishers = new ConcurrentHashMap<>();
+
+    /** Each subscriber has at most one read in progress, which bounds the queue. */
+    private final ExecutorService readExecutor =
+            Executors.newFixedThreadPool(READ_THREAD_COUNT, new DefaultThreadFactory("feed-read", true));
+
+    private final FailureCounter readFailures;
+    private final ScheduledFuture<?> timer;
+
+    /** Confined to the timer. */
+    private boolean isTickDue;
+
+    FeedServer(
+            NodeId nodeId,
+            Rpc rpc,
+            Supplier<FeatureLevel> featureLevel,
+            LongSupplier cacheBytesPerStream,
+            MeterRegistry meters) {
+        readFailures = new FailureCounter(
+                meters,
+                "sentinelsync.feed.read.failures",
+                "A read of a stream's log failed, so a gateway reloads its buckets from storage");
+        this.nodeId = nodeId;
+        this.rpc = rpc;
+        this.featureLevel = featureLevel;
+        this.cacheBytesPerStream = cacheBytesPerStream;
+        rpc.register(
+                FeedProtocol.GET_STATE,
+                streamId ->
+                        CompletableFuture.completedFuture(getPublisher(streamId).refreshState()));
+        rpc.register(
+                FeedProtocol.READ_LATEST_HEAD,
+                streamId -> getPublisher(streamId).readLatestHead());
+        // Gateways of release 0.2.0 call this for clients without data, which must not start at an unverified head
+        // either.
+        rpc.register(
+                FeedProtocol.READ_UNVERIFIED_HEAD,
+                streamId -> getPublisher(streamId).readLatestHead());
+        FeedProtocol.ENTRY_METHODS.forEach(methods -> rpc.register(
+                methods.readPartitions(), read -> getPublisher(read.streamId()).readPartitions(read)));
+        registerCommand(FeedProtocol.REPORT_FLUSH, FlushReport::streamId, FeedPublisher::recordFlush);
+        registerCommand(FeedProtocol.OPEN, open -> open.filter().streamId(), FeedPublisher::openSubscription);
+        registerCommand(FeedProtocol.UPDATE, Update::streamId, FeedPublisher::updateSubscription);
+        long intervalMillis = FeedProtocol.HEARTBEAT_INTERVAL.toMillis() / 2;
+        timer = PeriodicTasks.scheduleTask(
+                rpc.getEventLoops(), this::handleHalfTick, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Divides its budget by the number of streams in the cluster, all of which each storage node reads. */
+    public static FeedServer start(ClusterContext context) {
+        long cacheBytes = MemoryBudget.FEEDS.getBytes();
+        return new FeedServer(
+                context.getNodeId(),
+                context.getRpc(),
+                () -> context.getMetadata().getSnapshot().getFeatureLevel(),
+                () -> cacheBytes
+                        / Math.max(
+                                1,
+                                context.getMetadata()
+                                        .getSnapshot()
+                                        .list(StreamRecord.TABLE)
+                                        .size()),
+                context.getMeterRegistry());
+    }
+
+    /** Starts serving {@code source}, whose methods can be called from now on. */
+    public FeedPublisher addStream(StreamId streamId, FeedSource source) {
+        var publisher = new FeedPublisher(
+                nodeId,
+                rpc,
+                featureLevel,
+                source,
+                readExecutor,
+                readFailures,
+                cacheBytesPerStream,
+                closed -> publishers.remove(streamId, closed));
+        publishers.put(streamId, publisher);
+        return publisher;
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+        publishers.values().forEach(FeedPublisher::close);
+        readExecutor.shutdown();
+    }
+
+    /** Pacing delays other people's writes by up to this method's period. */
+    private void handleHalfTick() {
+        publishers.values().forEach(isTickDue ? FeedPublisher::handleTick : FeedPublisher::releasePacedEntries);
+        isTickDue = !isTickDue;
+    }
+
+    private <Q> void registerCommand(
+            RpcMethod<Q, Boolean> method, Function<Q, StreamId> streamIdOf, BiConsumer<FeedPublisher, Q> action) {
+        rpc.register(method, request -> {
+            action.accept(getPublisher(streamIdOf.apply(request)), request);
+            return CompletableFuture.completedFuture(true);
+        });
+    }
+
+    private FeedPublisher getPublisher(StreamId streamId) {
+        FeedPublisher publisher = publishers.get(streamId);
+        if (publisher == null) {
+            throw new ServiceException(
+                    FeedError.FEED_UNAVAILABLE,
+                    "nodeId=%s is not a member of streamId=%s.".formatted(nodeId, streamId));
+        }
+        return publisher;
+    }
+}

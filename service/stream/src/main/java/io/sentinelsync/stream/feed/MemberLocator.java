@@ -1,0 +1,87 @@
+package io.sentinelsync.stream.feed;
+
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Finds the reachable member of a stream that applies entries first. */
+final class MemberLocator {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** How long a follower's response waits for the leader's, so that a silent member does not delay the search. */
+    private static final long LEADER_WAIT_MILLIS = 50;
+
+    record LocatedMember(Address address, MemberRole role, long headIndex) {}
+
+    private final Rpc rpc;
+    private final Function<StreamId, List<Address>> memberLookup;
+
+    /** Shared by a node's feeds and head reads, so that a read after a failover does not wait for the previous leader. */
+    private final Map<StreamId, Address> knownLeaders = new ConcurrentHashMap<>();
+
+    MemberLocator(Rpc rpc, Function<StreamId, List<Address>> memberLookup) {
+        this.rpc = rpc;
+        this.memberLookup = memberLookup;
+    }
+
+    List<Address> getMembers(StreamId streamId) {
+        return memberLookup.apply(streamId);
+    }
+
+    /** Returns the member that last reported to lead, or else the result of {@link #findMember}. */
+    CompletableFuture<Address> findLeader(StreamId streamId) {
+        Address known = knownLeaders.get(streamId);
+        return known != null
+                ? CompletableFuture.completedFuture(known)
+                : findMember(streamId).thenApply(LocatedMember::address);
+    }
+
+    void forgetLeader(StreamId streamId, Address address) {
+        knownLeaders.remove(streamId, address);
+    }
+
+    /** Probes all members. Fails with FEED_UNAVAILABLE if none responds. */
+    CompletableFuture<LocatedMember> findMember(StreamId streamId) {
+        var result = new CompletableFuture<LocatedMember>();
+        CompletableFuture<?>[] probes = getMembers(streamId).stream()
+                .map(address -> probeMember(streamId, address, PROBE_TIMEOUT).thenCompose(member -> {
+                    if (member.role().isLeader()) {
+                        knownLeaders.put(streamId, address);
+                        result.complete(member);
+                    }
+                    return result.completeOnTimeout(
+                            member, LEADER_WAIT_MILLIS * (member.role().knowsLeader() ? 1 : 2), TimeUnit.MILLISECONDS);
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(probes)
+                .whenComplete((unused, failure) -> result.completeExceptionally(new ServiceException(
+                        FeedError.FEED_UNAVAILABLE,
+                        "No member of streamId=%s is reachable.".formatted(streamId),
+                        failure)));
+        return result;
+    }
+
+    /** Returns the members that respond within {@code timeout}. */
+    CompletableFuture<List<LocatedMember>> probeMembers(StreamId streamId, Duration timeout) {
+        List<LocatedMember> responses = new CopyOnWriteArrayList<>();
+        return CompletableFuture.allOf(getMembers(streamId).stream()
+                        .map(address -> probeMember(streamId, address, timeout).thenAccept(responses::add))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((unused, failure) -> responses);
+    }
+
+    private CompletableFuture<LocatedMember> probeMember(StreamId streamId, Address address, Duration timeout) {
+        return rpc.call(address, FeedProtocol.GET_STATE, streamId, timeout)
+                .thenApply(state -> new LocatedMember(address, state.role(), state.headIndex()));
+    }
+}

@@ -1,0 +1,241 @@
+package io.sentinelsync.stream.feed;
+
+import io.netty.channel.EventLoop;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcError;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.feed.FeedProtocol.PartitionBatch;
+import io.sentinelsync.stream.feed.FeedProtocol.PartitionRead;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Polls a member for a storage node. One read is in progress at a time, and overlaps the listener's previous batch. */
+final class PartitionFeedClient implements PartitionFeed {
+    /** Storage is off the confirmation path, so it trades this delay for fewer, larger writes. */
+    private static final long BATCH_INTERVAL_MILLIS = 120;
+
+    private static final long RETRY_DELAY_MILLIS = 100;
+    private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration READ_TIMEOUT = Duration.ofMillis(700);
+
+    private static final long SELECTION_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(150);
+
+    private final StreamId streamId;
+    private final BitSet partitions;
+    private final Rpc rpc;
+    private final Supplier<FeatureLevel> featureLevel;
+
+    private final MemberLocator locator;
+    private final HeadReader headReader;
+    private final AtomicLong seenIndex;
+    private final PartitionListener listener;
+    private final EventLoop eventLoop;
+    private final PartitionMemberSelector selector;
+    private final Set<Address> purgedMembers = new HashSet<>();
+    private CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(true);
+    private CompletableFuture<?> headCheck = CompletableFuture.allOf();
+    private LogPosition position;
+    private long firstPurgeNanos;
+    private CompletableFuture<Optional<Address>> selection = new CompletableFuture<>();
+    private long selectedAtNanos;
+
+    /** Recent timeouts. Each extends the next, so that a slow link can deliver a large batch. */
+    private int timeoutCount;
+
+    private volatile boolean isClosed;
+
+    PartitionFeedClient(
+            PartitionRead start,
+            Rpc rpc,
+            Supplier<FeatureLevel> featureLevel,
+            MemberLocator locator,
+            HeadReader headReader,
+            AtomicLong seenIndex,
+            PartitionListener listener) {
+        this.streamId = start.streamId();
+        this.partitions = (BitSet) start.partitions().clone();
+        this.position = start.after();
+        this.rpc = rpc;
+        this.featureLevel = featureLevel;
+        this.locator = locator;
+        this.headReader = headReader;
+        this.seenIndex = seenIndex;
+        this.listener = listener;
+        this.selector = new PartitionMemberSelector(rpc.getAddress());
+        this.eventLoop = rpc.getEventLoops().next();
+        eventLoop.execute(this::selectMember);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    private void selectMember() {
+        if (isClosed) {
+            return;
+        }
+        startSelection();
+        selection.thenAcceptAsync(
+                member -> member.ifPresentOrElse(this::readBatch, () -> {
+                    recordTimeout();
+                    retryLater();
+                }),
+                eventLoop);
+    }
+
+    private void startSelection() {
+        selectedAtNanos = System.nanoTime();
+        LogPosition probedPosition = position;
+        selection = locator.probeMembers(streamId, PROBE_TIMEOUT.multipliedBy(1L + timeoutCount))
+                .thenApplyAsync(
+                        responses -> {
+                            if (headCheck.isDone()
+                                    && responses.stream()
+                                            .anyMatch(member -> member.role().isLeader()
+                                                    && member.headIndex() < probedPosition.index())) {
+                                headCheck = failIfBeyondHead(probedPosition);
+                            }
+                            return selector.selectMember(responses);
+                        },
+                        eventLoop);
+    }
+
+    /** A member that lags looks like a log that has lost a suffix. Only a read with a quorum distinguishes them. */
+    private CompletableFuture<?> failIfBeyondHead(LogPosition received) {
+        return headReader
+                .readLatestHead()
+                .thenAcceptAsync(
+                        head -> {
+                            if (head.position().index() < received.index()) {
+                                seenIndex.set(0);
+                                previousBatch.whenComplete((unused, batchFailure) -> failFeed(new ServiceException(
+                                        FeedError.FEED_DIVERGED,
+                                        "The subscriber is at %s, but the log ends at %s."
+                                                .formatted(received, head.position()))));
+                            }
+                        },
+                        eventLoop);
+    }
+
+    /** Reads from the latest selection, or from {@code member} while the next selection is in progress. */
+    private void continueReading(Address member) {
+        readBatch(selection.getNow(Optional.empty()).orElse(member));
+        if (selection.isDone() && System.nanoTime() - selectedAtNanos >= SELECTION_INTERVAL_NANOS) {
+            startSelection();
+        }
+    }
+
+    private void recordTimeout() {
+        timeoutCount = Math.min(timeoutCount + 1, 4);
+    }
+
+    private void retryLater() {
+        eventLoop.schedule(this::selectMember, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void readBatch(Address member) {
+        rpc.call(
+                        member,
+                        FeedProtocol.selectEntryMethods(featureLevel.get()).readPartitions(),
+                        new PartitionRead(streamId, partitions, position),
+                        READ_TIMEOUT.multipliedBy(1L << timeoutCount))
+                .whenCompleteAsync(
+                        (batch, failure) -> {
+                            if (failure != null) {
+                                handleReadFailure(member, failure);
+                            } else {
+                                previousBatch
+                                        .thenRunAsync(() -> handleBatch(member, batch), eventLoop)
+                                        .exceptionally(this::failFeed);
+                            }
+                        },
+                        eventLoop);
+    }
+
+    private void handleBatch(Address member, PartitionBatch batch) {
+        if (isClosed) {
+            return;
+        }
+        FeedEntry merged = batch.merged();
+        if (merged == null) {
+            continueReading(member);
+            return;
+        }
+        purgedMembers.clear();
+        position = merged.head().position();
+        seenIndex.accumulateAndGet(position.index(), Math::max);
+        previousBatch = listener.onBatch(merged);
+        if (batch.hasMore()) {
+            continueReading(member);
+        } else {
+            timeoutCount = 0;
+            eventLoop.schedule(() -> continueReading(member), BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void handleReadFailure(Address member, Throwable failure) {
+        if (ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
+            recordTimeout();
+        }
+        if (ServiceException.hasCode(failure, FeedError.FEED_DIVERGED)) {
+            previousBatch.whenComplete((unused, batchFailure) -> failFeed(failure));
+        } else if (ServiceException.hasCode(failure, FeedError.FEED_PURGED) || !purgedMembers.isEmpty()) {
+            tryOtherMember(member, failure);
+        } else {
+            retryLater();
+        }
+    }
+
+    /**
+     * A member that was rebuilt from a snapshot lacks entries that the others retain. Reporting them as purged costs a
+     * copy of the partitions, or the whole stream if every replica does so, so a restarting member is waited for.
+     */
+    private void tryOtherMember(Address member, Throwable failure) {
+        if (purgedMembers.isEmpty()) {
+            firstPurgeNanos = System.nanoTime();
+        }
+        boolean isUnreachable = ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE)
+                || ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT);
+        if (ServiceException.hasCode(failure, FeedError.FEED_PURGED)
+                || position.equals(LogPosition.START)
+                || (isUnreachable && System.nanoTime() - firstPurgeNanos > MEMBER_RESTART_TIMEOUT.toNanos())) {
+            purgedMembers.add(member);
+        }
+        List<Address> candidates = locator.getMembers(streamId).stream()
+                .filter(other -> !purgedMembers.contains(other))
+                .toList();
+        if (candidates.isEmpty()) {
+            previousBatch.whenComplete((unused, batchFailure) -> failFeed(new ServiceException(
+                    FeedError.FEED_PURGED,
+                    "No reachable member of streamId=%s has the entries after index=%d."
+                            .formatted(streamId, position.index()))));
+        } else if (!isClosed) {
+            Address next = candidates.get((candidates.indexOf(member) + 1) % candidates.size());
+            eventLoop.schedule(() -> readBatch(next), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private @Nullable Void failFeed(Throwable failure) {
+        if (!isClosed) {
+            isClosed = true;
+            listener.onFailure(ServiceException.from(failure));
+        }
+        return null;
+    }
+}

@@ -1,0 +1,2 @@
+/** Subscriptions to the committed entries of stream logs, for storage nodes and gateways. */
+package io.sentinelsync.stream.feed;

@@ -1,0 +1,98 @@
+package io.sentinelsync.stream.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
+import io.sentinelsync.stream.feed.FeedProtocol.Open;
+import io.sentinelsync.stream.feed.FeedProtocol.Push;
+import io.sentinelsync.stream.feed.FeedProtocol.Update;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BucketSubscriptionTest {
+    private final List<String> messages = new ArrayList<>();
+    private final BucketSubscription subscription = new BucketSubscription(
+            new Open(
+                    createUpdate(List.of("x"), List.of(3L)),
+                    Address.parse("127.0.0.1:1"),
+                    createHead(0, StreamState.STREAMING)),
+            position -> MemberRole.ISOLATED,
+            this::recordMessage);
+
+    @Test
+    void mergesEntriesUntilPrioritizedRequestOrTick() {
+        sendEntries(1, 5);
+        assertThat(messages).containsExactly("[1] [1]", "[2, 3] [2, 3]");
+
+        subscription.handleTick();
+        assertThat(messages).endsWith("[4, 5] [4, 5]");
+    }
+
+    @Test
+    void releasesPacedEntriesBetweenTicksWithoutHeartbeats() {
+        sendEntries(1, 2);
+
+        subscription.releasePacedEntries();
+        subscription.releasePacedEntries();
+
+        assertThat(messages).containsExactly("[1] [1]", "[2] [2]");
+    }
+
+    @Test
+    void sendsImmediatelyAfterIdleTick() {
+        sendEntries(1, 1);
+        subscription.handleTick();
+        sendEntries(2, 2);
+
+        assertThat(messages).containsExactly("[1] [1]", "[2] [2]");
+    }
+
+    @Test
+    void flushesPendingRequestWhenItsUserIsPrioritized() {
+        sendEntries(1, 2);
+        subscription.applyUpdate(createUpdate(List.of(), List.of(2L)));
+
+        assertThat(messages).containsExactly("[1] [1]", "[2] [2]");
+    }
+
+    @Test
+    void neverMergesAcrossStateChange() {
+        sendEntries(1, 2);
+        subscription.sendEntry(new FeedEntry(createHead(3, StreamState.RESNAPSHOTTING), List.of(), List.of()));
+
+        assertThat(messages).containsExactly("[1] [1]", "[2] [2]", "[] []");
+    }
+
+    /** Each entry's index is also its operation's ID and its request's user key. */
+    private void sendEntries(long firstIndex, long lastIndex) {
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            subscription.sendEntry(new FeedEntry(
+                    createHead(index, StreamState.STREAMING),
+                    List.of(new Operation("x", index, Operation.Kind.PUT, 1, Bytes.EMPTY, Bytes.EMPTY)),
+                    List.of(new ObservedRequest(index, 1, index))));
+        }
+    }
+
+    private void recordMessage(Push push) {
+        messages.add(push.entry().operations().stream().map(Operation::opId).toList() + " "
+                + push.entry().requests().stream().map(ObservedRequest::userKey).toList());
+    }
+
+    private static StreamHead createHead(long index, StreamState state) {
+        return new StreamHead(new LogPosition(index, index), index, index, index, state);
+    }
+
+    private static Update createUpdate(List<String> buckets, List<Long> userKeys) {
+        return new Update(new StreamId(1), 1, 1, 0, buckets, List.of(), userKeys, List.of());
+    }
+}

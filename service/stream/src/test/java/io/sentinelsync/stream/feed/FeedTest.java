@@ -1,0 +1,343 @@
+package io.sentinelsync.stream.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcSettings;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FeedTest {
+    private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    private static final StreamId STREAM = new StreamId(7);
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private volatile FeatureLevel featureLevel = FeatureLevel.LEVEL_2;
+    private final List<FakeMember> members = List.of(new FakeMember("a"), new FakeMember("b"));
+    private final Rpc clientRpc = Rpc.start(RpcSettings.forLoopback(0));
+    private final FeedClient client = new FeedClient(
+            new NodeId("client"),
+            clientRpc,
+            () -> featureLevel,
+            id -> members.stream().map(member -> member.rpc.getAddress()).toList(),
+            new SimpleMeterRegistry(),
+            new TraceLog());
+    private final ExecutorService executor = Executors.newSingleThreadExecutor();
+    private final List<String> events = new CopyOnWriteArrayList<>();
+    private final List<FeedEntry> receivedEntries = new CopyOnWriteArrayList<>();
+    private volatile NodeId leader = new NodeId("a");
+
+    @AfterEach
+    void closeNodes() {
+        clientRpc.close();
+        members.forEach(member -> member.rpc.close());
+        executor.shutdown();
+    }
+
+    @Test
+    void deliversOnlySubscribedBucketsAfterAcknowledgement() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        commitEntry(StreamState.STREAMING, "y");
+        commitEntry(StreamState.STREAMING, "x");
+
+        waitForEvents("gap 1", "subscribed [x] 1", "x 3");
+    }
+
+    @Test
+    void resumesBucketFeedWithoutGapAfterLeaderCrash() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        members.get(0).rpc.close();
+        commitEntry(StreamState.STREAMING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+        leader = new NodeId("b");
+
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2", "x 3");
+        assertThat(client.readLatestHead(STREAM).join().position().index()).isEqualTo(3);
+    }
+
+    @Test
+    void readsHeadAtLeaderThatBucketFeedHasFound() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        client.readLatestHead(STREAM).join();
+        leader = new NodeId("b");
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2");
+
+        assertThat(client.readLatestHead(STREAM).join().position().index()).isEqualTo(2);
+    }
+
+    @Test
+    void reportsGapWhenNextMemberHasPurgedThePosition() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        members.get(1).firstIndex = 3;
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+        members.get(0).rpc.close();
+
+        waitForEvents("gap 1", "subscribed [x] 1", "gap 2");
+        assertThat(meters.counter("sentinelsync.feed.read.failures", "code", "FEED_PURGED")
+                        .count())
+                .isPositive();
+    }
+
+    @Test
+    void replacesSnapshotOperationsWithGap() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        commitEntry(StreamState.RESNAPSHOTTING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+
+        waitForEvents("gap 1", "subscribed [x] 1", "gap 3", "x 4");
+    }
+
+    @Test
+    void deliversPartitionOperationsOnceAcrossLeaderCrash() {
+        commitEntry(StreamState.SNAPSHOTTING, "x");
+        commitEntry(StreamState.STREAMING, "y");
+        subscribePartitionOf("x", LogPosition.START);
+        waitForEvents("x 1");
+        members.get(0).rpc.close();
+        commitEntry(StreamState.STREAMING, "x");
+
+        waitForEvents("x 1", "x 3");
+    }
+
+    @Test
+    void readsPartitionsFromMemberThatHasNotPurged() {
+        commitEntry(StreamState.STREAMING, "x");
+        members.get(0).firstIndex = 2;
+        subscribePartitionOf("x", LogPosition.START);
+        waitForEvents("x 1");
+
+        members.get(1).firstIndex = 2;
+        subscribePartitionOf("x", LogPosition.START);
+        waitForEvents("x 1", "FEED_PURGED");
+    }
+
+    @Test
+    void waitsForRestartingMemberWhenAnotherHasPurgedThePosition() {
+        commitEntry(StreamState.STREAMING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+        members.get(0).firstIndex = 3;
+        members.get(1).remainingFailureCount.set(3);
+
+        subscribePartitionOf("x", new LogPosition(1, 1));
+
+        waitForEvents("x 2");
+    }
+
+    @Test
+    void stopsPartitionFeedWhoseHashDiffers() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribePartitionOf("x", new LogPosition(1, 99));
+
+        waitForEvents("FEED_DIVERGED");
+    }
+
+    @Test
+    void reportsStorageProgressToEveryMember() {
+        var progress = new StorageProgress(5, 7, BitSet.valueOf(new long[] {6}));
+        client.reportProgress(STREAM, progress);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(members)
+                        .allSatisfy(member -> assertThat(member.publisher.getStorageProgress(new NodeId("client")))
+                                .isEqualTo(progress)));
+    }
+
+    @Test
+    void resetsGatewayAndStorageThatAreBeyondHeadOfRestoredLog() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        members.get(0).appendEntry(StreamState.STREAMING, "x");
+        members.get(0).appendEntry(StreamState.STREAMING, "x");
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2", "x 3");
+        members.get(0).rpc.close();
+        leader = new NodeId("b");
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2", "x 3", "gap 1");
+        events.clear();
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+        waitForEvents("x 2");
+        subscribePartitionOf("x", new LogPosition(3, 3));
+        waitForEvents("x 2", "FEED_DIVERGED");
+    }
+
+    @Test
+    void waitsWithoutBeingLiveAtFollowerThatLags() {
+        commitEntry(StreamState.STREAMING, "x");
+        BucketFeed feed = subscribeBucket("x");
+        members.get(0).appendEntry(StreamState.STREAMING, "x");
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2");
+        members.get(0).rpc.close();
+        await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(() -> !feed.isLive());
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2", "x 3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 1"})
+    void sendsRowOfSeveralBucketsOnceFromFeatureLevelTwo(int level, int expectedCopyCount) {
+        featureLevel = new FeatureLevel(level);
+        commitEntry(StreamState.STREAMING, "y");
+        subscribeBucket("x");
+        subscribePartitionOf("x", new LogPosition(1, 1));
+        List<Operation> operations = LongStream.rangeClosed(2, 4)
+                .mapToObj(opId -> new Operation("x", opId, Operation.Kind.PUT, 1, Bytes.EMPTY, Bytes.fromUtf8("row")))
+                .toList();
+        var entry = new FeedEntry(
+                new StreamHead(new LogPosition(2, 2), 4, 4, 2, StreamState.STREAMING), operations, List.of());
+        members.forEach(member -> member.appendEntry(entry));
+        await().atMost(TIMEOUT)
+                .until(() -> receivedEntries.stream()
+                                .filter(received -> !received.operations().isEmpty())
+                                .count()
+                        == 2);
+        assertThat(receivedEntries)
+                .filteredOn(received -> !received.operations().isEmpty())
+                .allSatisfy(received -> {
+                    assertThat(received).isEqualTo(entry);
+                    assertThat(received.operations().stream()
+                                    .map(operation -> operation.data().offset())
+                                    .distinct())
+                            .hasSize(expectedCopyCount);
+                });
+    }
+
+    private void commitEntry(StreamState state, String bucket) {
+        members.forEach(member -> member.appendEntry(state, bucket));
+    }
+
+    private void waitForEvents(String... expected) {
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(events).containsExactly(expected));
+    }
+
+    private BucketFeed subscribeBucket(String bucket) {
+        BucketFeed feed = client.subscribeBuckets(STREAM, executor, new RecordingListener());
+        executor.execute(() -> feed.addBuckets(List.of(bucket)));
+        await().atMost(TIMEOUT).until(() -> events.size() == 2);
+        return feed;
+    }
+
+    private void subscribePartitionOf(String bucket, LogPosition after) {
+        var partitions = new BitSet();
+        partitions.set(Buckets.getPartition(bucket));
+        client.subscribePartitions(STREAM, partitions, after, new RecordingListener());
+    }
+
+    private final class RecordingListener implements BucketListener, PartitionListener {
+        @Override
+        public void onGap(StreamHead head) {
+            events.add("gap " + head.position().index());
+        }
+
+        @Override
+        public void onSubscribed(List<String> buckets, StreamHead head) {
+            events.add("subscribed " + buckets + " " + head.position().index());
+        }
+
+        @Override
+        public void onEntry(FeedEntry entry) {
+            receivedEntries.add(entry);
+            entry.operations().forEach(operation -> events.add(operation.bucket() + " " + operation.opId()));
+        }
+
+        @Override
+        public CompletableFuture<?> onBatch(FeedEntry merged) {
+            onEntry(merged);
+            return CompletableFuture.completedFuture(true);
+        }
+
+        @Override
+        public void onFailure(ServiceException failure) {
+            events.add(failure.getCode());
+        }
+    }
+
+    /** A member with no entry cache, so that every delivery reads its log. */
+    private final class FakeMember implements FeedSource {
+        final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
+        final List<FeedEntry> entries = new CopyOnWriteArrayList<>();
+        final FeedPublisher publisher;
+        final AtomicInteger remainingFailureCount = new AtomicInteger();
+        volatile long firstIndex = 1;
+
+        FakeMember(String name) {
+            publisher =
+                    new FeedServer(new NodeId(name), rpc, () -> featureLevel, () -> 0, meters).addStream(STREAM, this);
+        }
+
+        void appendEntry(StreamState state, String bucket) {
+            long index = entries.size() + 1L;
+            long checkpointId =
+                    state == StreamState.STREAMING ? index : getHead().checkpointId();
+            var entry = new FeedEntry(
+                    new StreamHead(new LogPosition(index, index), index, checkpointId, checkpointId, state),
+                    List.of(new Operation(bucket, index, Operation.Kind.PUT, 1, Bytes.EMPTY, Bytes.EMPTY)),
+                    List.of());
+            appendEntry(entry);
+        }
+
+        void appendEntry(FeedEntry entry) {
+            entries.add(entry);
+            publisher.publishEntry(entry);
+        }
+
+        @Override
+        public StreamHead getHead() {
+            return entries.isEmpty()
+                    ? StreamHead.INITIAL
+                    : entries.get(entries.size() - 1).head();
+        }
+
+        @Override
+        public Optional<NodeId> getLeader() {
+            return Optional.ofNullable(leader);
+        }
+
+        @Override
+        public List<FeedEntry> readEntries(LogPosition after, int maxBytes) {
+            if (remainingFailureCount.getAndDecrement() > 0) {
+                throw new ServiceException(FeedError.FEED_UNAVAILABLE, "The log is not open.");
+            }
+            if (after.index() + 1 < firstIndex) {
+                throw new ServiceException(FeedError.FEED_PURGED, "firstIndex=" + firstIndex);
+            }
+            return entries.stream().skip(after.index()).toList();
+        }
+
+        @Override
+        public CompletableFuture<StreamHead> readLatestHead() {
+            return CompletableFuture.completedFuture(getHead());
+        }
+    }
+}

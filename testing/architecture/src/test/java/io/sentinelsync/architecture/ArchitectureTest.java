@@ -1,0 +1,156 @@
+package io.sentinelsync.architecture;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaPackage;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.sentinelsync.core.MemoryBudget;
+import io.sentinelsync.core.PeriodicTasks;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    /** The modules that each module may import, besides core. A module lists only modules above it. */
+    private static final ImmutableMap<String, String> ALLOWED_IMPORTS = ImmutableMap.<String, String>builder()
+            .put("core", "")
+            .put("rpc", "")
+            .put("raft", "rpc")
+            .put("rocksdb", "")
+            .put("rules", "")
+            .put("source", "")
+            .put("cluster", "rpc raft")
+            .put("stream", "rpc raft cluster")
+            .put("sentinel", "rpc source cluster")
+            .put("ingest", "rpc raft rules source cluster sentinel")
+            .put("replicator", "rpc raft rocksdb rules source cluster stream sentinel ingest")
+            .put("storage", "rpc raft rocksdb cluster stream")
+            .put("gateway", "rpc rocksdb rules cluster stream sentinel storage")
+            .put("control", "rpc raft rocksdb rules source cluster stream sentinel ingest replicator storage gateway")
+            .put("admin", "")
+            .put(
+                    "server",
+                    "rpc raft rocksdb rules source cluster stream sentinel ingest replicator storage gateway control")
+            .put("cli", "rpc rules source cluster gateway control admin server raft ingest")
+            .put("simulator", "rpc raft rocksdb source")
+            .put("localcluster", "raft admin simulator")
+            .put("bench", "rpc raft stream admin simulator localcluster")
+            .put("commands", "rules source cli simulator localcluster bench admin")
+            .buildOrThrow();
+
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
+            .importPackages("io.sentinelsync");
+
+    @Test
+    void modulesImportOnlyTheirAllowedModules() {
+        assertThat(CLASSES.getPackage("io.sentinelsync").getSubpackages())
+                .extracting(JavaPackage::getRelativeName)
+                .containsExactlyInAnyOrderElementsOf(ALLOWED_IMPORTS.keySet());
+        ALLOWED_IMPORTS.forEach((module, imports) -> {
+            List<String> allowed = Splitter.on(' ').splitToList("core " + module + " " + imports);
+            forbidDependencies(
+                    module,
+                    ALLOWED_IMPORTS.keySet().stream()
+                            .filter(other -> !allowed.contains(other))
+                            .toList());
+        });
+    }
+
+    @Test
+    void onlyRaftModuleImportsRatis() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.sentinelsync.raft..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyMemoryBudgetSizesBuffersOfServiceFromHeap() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("..simulator..", "..bench..")
+                .and()
+                .doNotBelongToAnyOf(MemoryBudget.class)
+                .should()
+                .callMethod(Runtime.class, "maxMemory")
+                .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoDependencyCycles() {
+        slices().matching("io.sentinelsync.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void checkerAndSimulatorShareNoProtocolLogicWithService() {
+        List<String> service = List.of(
+                "rules",
+                "sentinel",
+                "ingest",
+                "replicator",
+                "storage",
+                "gateway",
+                "control",
+                "server",
+                "cluster",
+                "stream.feed");
+        forbidDependencies("bench", service);
+        forbidDependencies("simulator", service);
+    }
+
+    @Test
+    void protocolClassesUseNoClockOrInputOutput() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..replicator.protocol..", "..sentinel.protocol..")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.netty..", "org.rocksdb..", "com.mongodb..", "java.nio.file..", "io.sentinelsync.rpc..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void periodicTasksSurviveFailures() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("..bench..")
+                .and()
+                .doNotBelongToAnyOf(PeriodicTasks.class)
+                .should()
+                .callMethodWhere(DescribedPredicate.describe(
+                        "repeats a task on an executor",
+                        call -> call.getName().matches("schedule(WithFixedDelay|AtFixedRate)")
+                                && call.getTargetOwner().isAssignableTo(ScheduledExecutorService.class)))
+                .check(CLASSES);
+    }
+
+    private static void forbidDependencies(String module, List<String> forbidden) {
+        noClasses()
+                .that()
+                .resideInAPackage("io.sentinelsync." + module + "..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(forbidden.stream()
+                        .map(name -> "io.sentinelsync." + name + "..")
+                        .toArray(String[]::new))
+                .check(CLASSES);
+    }
+}

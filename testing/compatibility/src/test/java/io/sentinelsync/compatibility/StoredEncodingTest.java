@@ -1,0 +1,160 @@
+package io.sentinelsync.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.gateway.sync.BucketResolver;
+import io.sentinelsync.replicator.index.IndexChange;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.index.Row;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.LogEntry;
+import io.sentinelsync.replicator.log.ProbePositions;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ResumePosition;
+import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.replicator.protocol.EvaluatedDocument;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+
+/** Pins the values that outlive a process, and on which nodes of different releases must agree. */
+class StoredEncodingTest {
+    private static final String DOCUMENT = """
+            {"_id": "d1", "owner": "ana", "crew": 7, "region": "n\\"é", "rate": 2.5, "open": true, "tags": ["a", 3.0]}""";
+
+    @Test
+    void derivesSameBucketNamesAndRowKeys() throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (String fileName : List.of("streams.yaml", "bucket-definitions.yaml")) {
+            SyncRules rules = RulesCompiler.compileRules(StoredSamples.readText(fileName), fileName, "app");
+            var evaluator =
+                    new DocumentEvaluator(rules::evaluateDocument, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE);
+            for (String collection : List.of("jobs", "members", "parts", "sites")) {
+                var change = new ChangeEvent.DocumentChange(
+                        collection, parseKey("'d1'"), RawBson.encodeDocument(BsonDocument.parse(DOCUMENT)));
+                var document = (EvaluatedDocument)
+                        evaluator.evaluateEvents(List.of(change)).get(0);
+                for (Row row : document.rows()) {
+                    lines.add("%s partition=%d %s hash=%x"
+                            .formatted(
+                                    row.bucket(),
+                                    Buckets.getPartition(row.bucket()),
+                                    RowKey.decode(row.rowKey()),
+                                    row.hash()));
+                }
+            }
+        }
+
+        StoredSamples.assertLinesUnchanged("rows.txt", lines);
+    }
+
+    @Test
+    void encodesSameBytes() throws IOException {
+        Bytes rowKey = new RowKey("jobs", "d1", "s").encode();
+        Bytes data = Bytes.fromUtf8("{}");
+        Bytes indexKey = IndexKeys.encodeDocumentKey("jobs", parseKey("""
+                {a: 'x', b: -1.5, c: 20, d: {$oid: '0123456789abcdef01234567'}, e: {$date: 5}, f: [true, null],
+                 g: {$uuid: '01234567-89ab-cdef-0123-456789abcdef'}}"""));
+        var progress = new StreamProgress(
+                StreamState.RESNAPSHOTTING,
+                1,
+                2,
+                3,
+                4,
+                5,
+                6,
+                7,
+                new ResumePosition(new ResumeToken(data), new SentinelId(8, 9, 10), 11, 12));
+        var entry = new LogEntry(
+                13,
+                progress,
+                List.of(new ObservedRequest(ObservedRequest.computeUserKey("ana"), 14, CheckpointIds.fromCounter(15))),
+                List.of(
+                        new Operation("a", 16, Operation.Kind.PUT, 17, rowKey, data),
+                        new Operation("b", 18, Operation.Kind.PUT, 17, rowKey, data),
+                        new Operation("c", 19, Operation.Kind.REMOVE, 20, rowKey, Bytes.EMPTY)),
+                List.of(
+                        new IndexChange(indexKey, IndexRecords.encodeRows(List.of(new Row("a", rowKey, data, 21)))),
+                        new IndexChange(IndexKeys.toRejectionKey(indexKey), null)));
+        var state =
+                new AppliedState(new StreamHead(new LogPosition(22, 23), 24, 25, 26, StreamState.RETIRED), progress);
+        var plan = new ScanPlan(
+                new Reason("CODE", "message"),
+                Map.of("jobs", "uuid"),
+                List.of(new ScanPlan.PendingRange("jobs", KeyRange.ALL, 27, 31)),
+                28,
+                29,
+                30);
+        var sentinel = new SentinelDocument(
+                1,
+                2,
+                3,
+                List.of(new Stamp.Barrier(new StreamId(4), 5)),
+                List.of(new Stamp.CheckpointRequest("default", 6, 7)));
+
+        // Compressors may choose other bytes for the same entry, so this sample is only read.
+        byte[] compressed = HexFormat.of()
+                .parseHex(StoredSamples.readText("log-entry-2.txt").strip());
+        assertThat(LogEntry.decode(Bytes.wrap(compressed))).isEqualTo(entry);
+        StoredSamples.assertLinesUnchanged(
+                "encodings.txt",
+                List.of(
+                        "logEntry " + entry.encode(),
+                        "appliedState " + state.toIndexChange(),
+                        "scanPlan " + plan.toIndexChange(false),
+                        "scanPlan2 " + plan.toIndexChange(true),
+                        "probePositions " + new ProbePositions(Map.of("jobs", DocumentKey.AFTER_ALL)).toIndexChange(),
+                        "rejection " + IndexRecords.encodeRejection("cause"),
+                        "sentinel " + sentinel.toBytes()));
+    }
+
+    @Test
+    void refusesStreamWithLaterBucketFormat() {
+        Function<String, StreamRecord> decoder = json -> Json.decode(Bytes.fromUtf8(json), StreamRecord.class);
+
+        assertThat(decoder.apply("{\"id\":\"a\"}").checkBucketFormat().bucketFormatVersion())
+                .isEqualTo(1);
+        assertThatThrownBy(() ->
+                        BucketResolver.compileRules(decoder.apply("{\"id\":\"a\",\"bucketFormatVersion\":2}"), "app"))
+                .matches(failure -> ServiceException.hasCode(failure, CoreError.UNKNOWN_FORMAT_VERSION));
+    }
+
+    private static DocumentKey parseKey(String json) {
+        return DocumentKey.fromBsonValue(
+                BsonDocument.parse("{_id: %s}".formatted(json)).get("_id"));
+    }
+}

@@ -1,0 +1,56 @@
+package io.sentinelsync.integration;
+
+import io.sentinelsync.core.FreePorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/** Relays TCP connections to a loopback port, and delays the bytes that the server sends. */
+final class DelayRelay implements AutoCloseable {
+    private final ServerSocket listener =
+            new ServerSocket(FreePorts.allocatePort(), 0, InetAddress.getLoopbackAddress());
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+
+    DelayRelay(int serverPort, Supplier<Duration> delay) throws IOException {
+        threads.submit(() -> {
+            while (true) {
+                Socket client = listener.accept();
+                threads.submit(() -> {
+                    try (client;
+                            var server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
+                        threads.submit(() -> copyBytes(client, server, () -> Duration.ZERO));
+                        return copyBytes(server, client, delay);
+                    }
+                });
+            }
+        });
+    }
+
+    int getPort() {
+        return listener.getLocalPort();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        threads.shutdownNow();
+    }
+
+    private static Void copyBytes(Socket source, Socket target, Supplier<Duration> delay)
+            throws IOException, InterruptedException {
+        try (target) {
+            target.setTcpNoDelay(true);
+            var buffer = new byte[16 << 10];
+            for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+                Thread.sleep(delay.get().toMillis());
+                target.getOutputStream().write(buffer, 0, length);
+            }
+            return null;
+        }
+    }
+}

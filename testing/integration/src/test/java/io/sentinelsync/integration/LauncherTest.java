@@ -1,0 +1,48 @@
+package io.sentinelsync.integration;
+
+import static io.sentinelsync.integration.CommandResult.runProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the launcher without jars: the JVM prints its options and then finds no main class. */
+class LauncherTest {
+    private static final String FOUR_GIBIBYTES = "-XX:InitialHeapSize=" + (4L << 30);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void nodeCommitsItsHeapUpToFourGibibytes() throws IOException {
+        assertThat(listOptions("-Xmx10g", "node", "--config", "node.yaml")).contains(FOUR_GIBIBYTES);
+        assertThat(listOptions("-Xmx3g", "node", "--config=node.yaml")).contains("-XX:InitialHeapSize=" + (3L << 30));
+    }
+
+    @Test
+    void explicitInitialHeapAndOtherCommandsKeepTheDefaults() throws IOException {
+        assertThat(listOptions("-Xmx10g -Xms32m", "node", "--config", "node.yaml"))
+                .contains("-XX:InitialHeapSize=" + (32 << 20))
+                .doesNotContain("-XX:MinHeapFreeRatio=0");
+        assertThat(listOptions("-Xmx10g", "node", "add", "--config", "node.yaml"))
+                .doesNotContain(FOUR_GIBIBYTES);
+    }
+
+    private List<String> listOptions(String javaOptions, String... arguments) throws IOException {
+        Path bin = Files.createDirectories(directory.resolve("bin"));
+        for (String name : List.of("sentinel-sync", "jvm.options")) {
+            Files.write(bin.resolve(name), Files.readAllBytes(Path.of("..", "..", "bin", name)));
+        }
+        var launcher = new ProcessBuilder(
+                Lists.asList("bash", bin.resolve("sentinel-sync").toString(), arguments));
+        launcher.environment().put("JAVA_OPTS", javaOptions + " -XX:-AlwaysPreTouch -XX:+PrintCommandLineFlags");
+        return Splitter.onPattern("\\s")
+                .splitToList(runProcess(launcher.redirectErrorStream(true)).getOutput(1));
+    }
+}

@@ -1,0 +1,79 @@
+package io.sentinelsync.integration;
+
+import static io.sentinelsync.integration.CommandResult.runProcess;
+
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.localcluster.LocalClusterSettings;
+import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Selects the release that each service node of a local cluster runs from its next start. */
+public final class NodeReleases {
+    /** The earlier releases. bin/test builds each commit in advance. */
+    public enum Release {
+        VERSION_0_1("f8019b9", FeatureLevel.LEVEL_1),
+        VERSION_0_2("36bac1b", FeatureLevel.LEVEL_2);
+
+        private final String commit;
+        private final int featureLevel;
+
+        Release(String commit, FeatureLevel featureLevel) {
+            this.commit = commit;
+            this.featureLevel = featureLevel.value();
+        }
+
+        public FeatureLevel getFeatureLevel() {
+            return new FeatureLevel(featureLevel);
+        }
+    }
+
+    private static final Path PROJECT_ROOT = Path.of(System.getProperty("project.root"));
+
+    private final Path directory;
+    private final Path previousLibraries;
+
+    public NodeReleases(Path directory, Release previous) throws IOException {
+        this.directory = directory;
+        var build =
+                new ProcessBuilder(PROJECT_ROOT.resolve("bin/build-revision").toString(), previous.commit);
+        previousLibraries = Path.of(runProcess(build).getOutput(0).strip());
+    }
+
+    /** Makes every service node start with the previous release. */
+    public LocalClusterSettings applyTo(LocalClusterSettings settings) {
+        return settings.setNodeOptions(index -> {
+            selectPrevious(index);
+            return new ProcessOptions(
+                    List.of(),
+                    List.of("-Xmx768m", "-XX:ActiveProcessorCount=2"),
+                    Map.of("CLASSPATH", getLink(index) + "/*"));
+        });
+    }
+
+    public void selectPrevious(int nodeIndex) {
+        replaceLink(nodeIndex, previousLibraries);
+    }
+
+    public void selectCurrent(int nodeIndex) {
+        replaceLink(nodeIndex, PROJECT_ROOT.resolve("tools/commands/target/lib"));
+    }
+
+    /** A running node is not affected, because the JVM resolves the links of its class path when it starts. */
+    private void replaceLink(int nodeIndex, Path libraries) {
+        try {
+            Files.deleteIfExists(getLink(nodeIndex));
+            Files.createSymbolicLink(getLink(nodeIndex), libraries);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path getLink(int nodeIndex) {
+        return directory.resolve("libraries-" + nodeIndex);
+    }
+}

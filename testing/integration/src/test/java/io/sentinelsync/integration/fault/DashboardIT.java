@@ -1,0 +1,241 @@
+package io.sentinelsync.integration.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.simulator.SourceBehavior;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+
+class DashboardIT extends DashboardFixture {
+    @Test
+    void namesWrongTokenAndSignsOut() {
+        page.callMethod("click", "#sign-out");
+        assertThat(page.callMethod("content").asText()).doesNotContain("node-1");
+        page.callMethod("reload");
+
+        for (String token : List.of("wrong", "пароль")) {
+            submitToken(token);
+            page.waitForText("#login", "The admin token is wrong.");
+            assertThat(page.readText("#health") + page.readText("#stale")).isEmpty();
+            page.callMethod("reload");
+        }
+
+        submitToken(cluster.getDescriptor().adminToken());
+        page.waitForText("#nodes", "node-1");
+    }
+
+    @Test
+    void marksFiguresAsStaleWhenItsNodeFreezesOrDies() {
+        NodeId nodeId = listNodes().get(DASHBOARD_NODE_INDEX);
+        try {
+            cluster.pauseNode(nodeId);
+            checkStalePage();
+            cluster.resumeNode(nodeId);
+            page.waitForText("#nodes [data-key=node-3]", "ready");
+            assertThat(page.readText("#stale")).isEmpty();
+
+            cluster.killNode(nodeId);
+            checkStalePage();
+            page.callMethod("click", "#stale a");
+            page.waitForText("#login", "Admin token");
+            assertThat(page.callMethod("evaluate", "location.origin").asText()).isEqualTo(getAdminUrl(0));
+        } finally {
+            cluster.killNode(nodeId);
+            startNodes(List.of(nodeId));
+        }
+    }
+
+    @Test
+    void keepsLatencyHistoryOfFailedNodeAndShowsValuesOnHover() {
+        NodeId nodeId = listNodes().get(0);
+        requestNodeIndexes = List.of(0);
+        confirmEdit();
+        requestNodeIndexes = List.of(0, 1, 2);
+        Instant confirmedAt = Instant.now();
+        await().atMost(TIMEOUT)
+                .until(() -> readLoadHistory(confirmedAt.plusSeconds(8)).size()
+                        > readLoadHistory(confirmedAt.plusSeconds(6)).size());
+        List<JsonNode> history = readLoadHistory(confirmedAt.plusSeconds(2));
+        assertThat(history)
+                .anyMatch(sample -> sample.path("confirmationsPerSecond").asDouble() > 0);
+
+        cluster.killNode(nodeId);
+        try {
+            assertThat(readLoadHistory(confirmedAt.plusSeconds(2))).isEqualTo(history);
+        } finally {
+            startNodes(List.of(nodeId));
+        }
+
+        // The last point of the p99 line is the last interval with a confirmation.
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            JsonNode point = page.callMethod("evaluate", """
+                    /([\\d.]+),([\\d.]+)h0$/.exec(document.querySelector('path.p99').getAttribute('d')).slice(1).map(Number)""");
+            page.callMethod("hover", "#latency", Map.of("position", Map.of("x", point.get(0), "y", point.get(1))));
+            assertThat(page.readText("#latency-values")).containsPattern("p50 [\\d.,]+ ms, p99 [\\d.,]+ ms");
+        });
+    }
+
+    @Test
+    void describesEachPhaseOfRoutineDeployment() throws IOException {
+        notes.insertMany(IntStream.range(0, 10_000)
+                .mapToObj(index -> new Document("owner", "ben").append("content", "x".repeat(1000)))
+                .toList());
+        confirmEdit();
+        simulator.setBehavior(SourceBehavior.createDefault().withSnapshotReadLimit(0.5));
+        cluster.getAdmin()
+                .deployRules(
+                        RULE_SET,
+                        RULES.replace("content FROM", "content, owner FROM"),
+                        Map.of("manual", true, "migrationSeconds", 1));
+        try {
+            page.waitForText("#conditions", "infoSTREAM_SNAPSHOTTING");
+            page.waitForText("#health", "healthy");
+            simulator.setBehavior(SourceBehavior.createDefault());
+            checkProgress("Waiting for the operator at 0% of users");
+
+            cluster.getAdmin().controlMigration(RULE_SET, Map.of("action", "set", "percent", 40));
+            checkProgress("Waiting for the operator at 40% of users");
+            checkProgress("`rules migrate finish --rule-set %s` moves all".formatted(RULE_SET));
+
+            cluster.getAdmin().controlMigration(RULE_SET, Map.of("action", "rollback"));
+            checkProgress("Rolled back");
+        } finally {
+            cluster.getAdmin().controlMigration(RULE_SET, Map.of("action", "abort"));
+            cluster.getAdmin()
+                    .waitForStatus(TIMEOUT, status -> status.path("streams").size() == 1);
+        }
+    }
+
+    @Test
+    void fitsLongTextsOnPhoneAndCountsOmittedRows() throws IOException {
+        String ruleSet = "w".repeat(60);
+        Document tooDeep = Stream.iterate(new Document(), inner -> new Document("inner", inner))
+                .skip(30)
+                .findFirst()
+                .orElseThrow();
+        database.getCollection("drafts")
+                .insertMany(IntStream.range(0, 120)
+                        .mapToObj(index -> new Document("_id", "<i>" + "w".repeat(300) + index)
+                                .append("content", tooDeep)
+                                .append("owner", USER_ID))
+                        .toList());
+        cluster.getAdmin().deployRules(ruleSet, RULES.replace("notes", "drafts"));
+        try {
+            page.waitForText("#rejected", "<i>www", "Showing 20 of 120.");
+            checkInspection("nobody", "Check the user ID");
+            assertThat(page.readText("#user")).doesNotContain("rejects");
+            checkInspection(USER_ID, "current");
+            for (int width : List.of(360, 768, 1100, 1280)) {
+                page.callMethod("setViewportSize", Map.of("width", width, "height", 740));
+                assertThat(page.callMethod("evaluate", """
+                                [...document.querySelectorAll('td, li, dd, svg, input')]
+                                  .filter((element) => element.getBoundingClientRect().right > innerWidth
+                                    || element.matches('td, li') && element.scrollWidth > element.clientWidth + 1)
+                                  .map((element) => element.outerHTML)"""))
+                        .as("elements that overflow at width=%d", width)
+                        .isEmpty();
+                assertThat(page.callMethod(
+                                        "evaluate", "document.querySelector('svg text').getBoundingClientRect().height")
+                                .asDouble())
+                        .isGreaterThan(10);
+            }
+        } finally {
+            cluster.getAdmin().deleteRuleSet(ruleSet);
+        }
+    }
+
+    @Test
+    void keepsSelectedTextWhenRowsAreAdded() {
+        page.callMethod("evaluate", "getSelection().selectAllChildren(document.querySelector('#events td.prose'))");
+        String selected = page.callMethod("evaluate", "String(getSelection())").asText();
+
+        cluster.getAdmin().sendRequest("POST", "/admin/nodes/node-2/activate", null);
+        page.waitForText("#events", "An operator set nodeId=node-2");
+
+        assertThat(page.callMethod("evaluate", "String(getSelection())").asText())
+                .isNotEmpty()
+                .isEqualTo(selected);
+    }
+
+    @Test
+    void showsParametersUnknownSubscriptionsAndLastCheckpointOfUser() throws Exception {
+        HttpRequest request = createRequest(RULE_SET, "dana", "sync/stream")
+                .version(HttpClient.Version.HTTP_1_1)
+                .POST(HttpRequest.BodyPublishers.ofString("""
+                        {"parameters": {"region": "<b>north"}, "streams": {"subscriptions": [{"stream": "ntoes"}]}}"""))
+                .build();
+        String checkpointId;
+        try (InputStream unused = HttpClient.newHttpClient()
+                .send(request, HttpResponse.BodyHandlers.ofInputStream())
+                .body()) {
+            checkInspection("dana", "current", "<b>north", "the rules do not define: \"ntoes\"");
+            checkpointId = page.readText("#user [data-label='Last checkpoint']");
+        }
+
+        assertThat(checkpointId).matches("[1-9]\\d*");
+        checkInspection("dana", "no connection", "closed the connection", "<b>north", "ntoes", checkpointId);
+    }
+
+    @Test
+    void showsThatConnectionWaitsForPausedStreamAndClearsResultForBlankUser() throws IOException {
+        cluster.getAdmin().sendRequest("POST", "/admin/streams/default/pause", null);
+        try {
+            checkInspection(USER_ID, "STREAM_PAUSED", "waiting_for_stream");
+            assertThat(page.readText("#user [data-label=State]")).isEqualTo("waiting_for_stream");
+        } finally {
+            cluster.getAdmin().sendRequest("POST", "/admin/streams/default/resume", null);
+        }
+
+        page.callMethod("fill", "#user-id", "  ");
+        page.callMethod("press", "#user-id", "Enter");
+        assertThat(page.readText("#user")).isEmpty();
+    }
+
+    @Test
+    void signsInByLinkWithReadOnlyTokenAndShowsTimesInUtc() {
+        page.callMethod("click", "#sign-out");
+        page.callMethod("goto", getAdminUrl(DASHBOARD_NODE_INDEX) + "/#token=" + READ_ONLY_TOKEN);
+
+        page.waitForText("#nodes", "node-1");
+        page.waitForText("#origin", "UTC");
+    }
+
+    private void submitToken(String token) {
+        page.callMethod("fill", "#token", token);
+        page.callMethod("press", "#token", "Enter");
+    }
+
+    private void checkStalePage() {
+        page.waitForText("#stale", "Node node-3", "does not answer", "The figures are from", "node-1", "node-2");
+        assertThat(page.readText("#health")).isEqualTo("unknown");
+        assertThat(page.readText("#nodes")).contains("unreachable").doesNotContain("ready");
+        assertThat(page.readText("body")).doesNotContain("TypeError", "TimeoutError");
+    }
+
+    private void checkProgress(String description) throws IOException {
+        page.waitForText("#streams", description);
+        assertThat(page.readText("#streams")).doesNotContain("s left");
+        assertThat(runOnCluster("status")).contains(description);
+    }
+
+    private List<JsonNode> readLoadHistory(Instant end) {
+        return createAdminClient(DASHBOARD_NODE_INDEX)
+                .sendRequest("GET", "/admin/load", null)
+                .valueStream()
+                .filter(sample -> !Instant.parse(sample.path("time").asText()).isAfter(end))
+                .toList();
+    }
+}

@@ -1,0 +1,226 @@
+package io.sentinelsync.integration.fault;
+
+import static io.sentinelsync.integration.CommandResult.runCommand;
+import static io.sentinelsync.integration.fault.SourceConfigurations.copyDatabase;
+import static io.sentinelsync.integration.fault.SourceConfigurations.readSentinels;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.localcluster.LocalClusterSettings;
+import io.sentinelsync.source.MongoServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** Nodes that are configured with another database than their cluster's, on MongoDB. Each test continues from the last. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class DatabaseIdentityIT extends FaultClusterFixture {
+    private static final int NOTE_COUNT = 200;
+    private static final String DATABASE = "app";
+
+    private MongoServer server;
+    private MongoServer otherServer;
+    private Path clusterDirectory;
+    private SourceConfigurations sources;
+
+    DatabaseIdentityIT() {
+        super(3);
+    }
+
+    @Override
+    LocalClusterSettings createSettings(Path directory) throws IOException {
+        server = MongoServer.startReplicaSet(directory.resolve("source"));
+        otherServer = MongoServer.startReplicaSet(directory.resolve("other-source"));
+        server.createCollection(DATABASE, "notes");
+        clusterDirectory = directory.resolve("cluster");
+        return new LocalClusterSettings(clusterDirectory).setSourceUri(server.getUri());
+    }
+
+    @BeforeAll
+    void writeNotes() {
+        sources = new SourceConfigurations(cluster);
+        IntStream.range(0, NOTE_COUNT).forEach(index -> writeNote("note-" + index, "initial"));
+    }
+
+    @AfterEach
+    @Override
+    void endFaults() throws IOException {
+        tablet.close();
+    }
+
+    @AfterAll
+    void stopServers() {
+        Optional.ofNullable(server).ifPresent(MongoServer::close);
+        Optional.ofNullable(otherServer).ifPresent(MongoServer::close);
+    }
+
+    /** The first node is the preferred sentinel writer and the first reader. */
+    @Test
+    @Order(1)
+    void refusesOneNodeWithEmptyDatabaseOrCopy() throws IOException {
+        NodeId node = listNodes().get(0);
+        MongoDatabase copy = otherServer.getClient().getDatabase(DATABASE);
+        copyDatabase(database, copy);
+        List<Document> copiedSentinels = readSentinels(copy);
+
+        sources.restartNodes(List.of(node), server.getUri(), "empty");
+        sources.checkOnlyNodeRefused(node, "source=%s/empty".formatted(server.getAddress()));
+        assertThat(cluster.getAdmin().getStatus().at("/nodes/0/state").asText()).isEqualTo("refused");
+        confirmEditOnEveryNode();
+        assertThat(server.getClient().getDatabase("empty").listCollectionNames())
+                .isEmpty();
+
+        sources.restartNodes(List.of(node), otherServer.getUri(), DATABASE);
+        String copyAddress = otherServer.getAddress() + "/app";
+        sources.checkOnlyNodeRefused(node, "source=" + copyAddress);
+        assertThatThrownBy(
+                        () -> cluster.getAdmin().sendRequest("POST", "/admin/source/move", Map.of("to", copyAddress)))
+                .hasMessageContaining("nodes=[node-2, node-3] are not configured");
+        confirmEditOnEveryNode();
+        assertThat(readSentinels(copy)).isEqualTo(copiedSentinels);
+        assertThat(countResnapshots()).isZero();
+    }
+
+    /** The other cluster's sentinel has the same epoch and a higher counter, so it looks recent enough for every scan. */
+    @Test
+    @Order(2)
+    void scansNothingFromDatabaseOfOtherCluster() throws IOException {
+        NodeId node = listNodes().get(0);
+        MongoDatabase foreign = server.getClient().getDatabase("foreign");
+        // The stream reads more than one range, and so uses every worker, only for a large collection.
+        notes.insertMany(IntStream.range(0, 60_000)
+                .mapToObj(index ->
+                        new Document("_id", "note-%d-%d".formatted(index % NOTE_COUNT, index)).append("owner", "ben"))
+                .toList());
+        copyDatabase(database, foreign);
+        foreign.getCollection("notes").updateMany(Filters.eq("owner", USER_ID), Updates.set("content", "foreign"));
+        foreign.getCollection("_sentinel_sync")
+                .updateOne(
+                        Filters.empty(),
+                        Document.parse("{$set: {cluster: 'f'}, $inc: {counter: 100000, complement: -100000}}"));
+        sources.restartNodes(List.of(node), server.getUri(), "foreign");
+        sources.checkOnlyNodeRefused(node, "SOURCE_OWNED");
+
+        cluster.getAdmin().sendRequest("POST", "/admin/streams/default/resnapshot", null);
+
+        confirmEditOnEveryNode();
+        assertThat(countResnapshots()).isEqualTo(1);
+        notes.deleteMany(Filters.eq("owner", "ben"));
+    }
+
+    @Test
+    @Order(3)
+    void acceptsOtherHostNameOfSameDatabaseAndReportsWrongPassword() throws IOException {
+        sources.restartNodes(listNodes().subList(0, 1), server.getUri().replace("127.0.0.1", "localhost"), DATABASE);
+        cluster.waitUntilServing(TIMEOUT);
+
+        // The third spool only copies, so nothing else on its node reads the source.
+        NodeId node = listNodes().get(2);
+        sources.restartNodes(List.of(node), server.getUri().replace("//", "//user:wrong-password@"), DATABASE);
+
+        sources.checkOnlyNodeRefused(node, "SOURCE_ACCESS_DENIED");
+        assertThat(cluster.getAdmin().getStatus().toString()).doesNotContain("wrong-password");
+        confirmEditOnEveryNode();
+        assertThat(countResnapshots()).isZero();
+    }
+
+    @Test
+    @Order(4)
+    void refusesAllNodesUntilOperatorMovesSource() throws IOException {
+        Checkpoint initial = confirmEdit();
+        sources.restartNodes(listNodes(), server.getUri(), "empty");
+        listNodes().forEach(node -> sources.waitForRefusal(node, "/empty"));
+        checkRowsKept(initial, "SOURCE_MISMATCH");
+        assertThat(server.getClient().getDatabase("empty").listCollectionNames())
+                .isEmpty();
+
+        MongoDatabase renamed = server.getClient().getDatabase("renamed");
+        server.createCollection("renamed", "notes");
+        copyDatabase(database, renamed);
+        renamed.getCollection("notes").deleteOne(Filters.eq("note-0"));
+        sources.restartNodes(listNodes(), server.getUri(), "renamed");
+        String command = "cluster move-source --to %s/renamed".formatted(server.getAddress());
+        listNodes().forEach(node -> sources.waitForRefusal(node, command));
+        checkRowsKept(initial, "SOURCE_MISMATCH");
+
+        assertThat(runOnCluster(command)).contains("now replicates source=%s/renamed".formatted(server.getAddress()));
+
+        database = renamed;
+        notes = renamed.getCollection("notes");
+        Checkpoint moved = confirmEdit();
+        assertThat(moved.id()).isGreaterThan(initial.id());
+        assertThat(moved.operationCount() - initial.operationCount()).isEqualTo(2);
+        cluster.waitUntilServing(TIMEOUT);
+        assertThat(runOnCluster(command)).contains("Nothing was changed");
+    }
+
+    @Test
+    @Order(5)
+    void holdsResnapshotOfDroppedDatabaseUntilOperatorConfirms() throws IOException {
+        Checkpoint initial = confirmEdit();
+        List<Document> backup = notes.find().into(new ArrayList<>());
+        listNodes().forEach(cluster::killNode);
+        database.drop();
+        // A running application creates the collection again at once.
+        server.createCollection("renamed", "notes");
+        writeNote("written-after-drop", "content");
+        startNodes(listNodes());
+
+        checkRowsKept(initial, "SOURCE_EMPTY");
+        await().atMost(TIMEOUT)
+                .until(() -> !cluster.getAdmin()
+                        .getStatus()
+                        .findValuesAsText("ready")
+                        .contains("false"));
+        notes.insertMany(backup);
+        assertThatThrownBy(() -> cluster.getAdmin()
+                        .sendRequest("POST", "/admin/source/confirm-resnapshot", Map.of("database", DATABASE)))
+                .hasMessageContaining("not database=app");
+        JsonNode stream = checkRowsKept(initial, "SOURCE_EMPTY");
+        String command = "cluster confirm-resnapshot --database renamed";
+        assertThat(stream.path("reason").asText()).contains(command);
+
+        assertThat(runOnCluster(command)).contains("re-snapshots from database=renamed");
+
+        assertThat(confirmEdit().operationCount() - initial.operationCount()).isEqualTo(2);
+    }
+
+    /** Waits until the stream stalls with {@code expectedCode}, and requires that old and new clients have all rows. */
+    private JsonNode checkRowsKept(Checkpoint expected, String expectedCode) throws IOException {
+        JsonNode stream =
+                waitForStream(status -> status.path("reasonCode").asText().equals(expectedCode));
+        try (RecordingTablet newTablet = connectTablet()) {
+            assertThat(newTablet.waitForCheckpoint(expected.id()).rows()).isEqualTo(expected.rows());
+        }
+        assertThat(Iterables.getLast(tablet.getCheckpoints()).rows()).isEqualTo(expected.rows());
+        return stream;
+    }
+
+    private void confirmEditOnEveryNode() {
+        listNodes().forEach(node -> confirmEdit());
+    }
+
+    private String runOnCluster(String arguments) throws IOException {
+        return runCommand(arguments + " --directory " + clusterDirectory);
+    }
+}

@@ -1,0 +1,89 @@
+package io.sentinelsync.integration.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sentinelsync.bench.fault.DiskFaults;
+import io.sentinelsync.core.Directories;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.localcluster.LocalClusterSettings;
+import io.sentinelsync.simulator.Fault;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restarts after which a stream's log may lack a suffix. Three nodes hold data, and clients use a fourth. */
+class RecoveryIT extends FaultClusterFixture {
+    private static final int GATEWAY_INDEX = 3;
+
+    RecoveryIT() {
+        super(GATEWAY_INDEX + 1);
+        requestNodeIndexes = List.of(GATEWAY_INDEX);
+    }
+
+    @Override
+    LocalClusterSettings createSettings(Path directory) throws IOException {
+        return super.createSettings(directory).addConfigEditor((index, config) -> {
+            if (index == GATEWAY_INDEX) {
+                config.withObjectProperty("node").putArray("roles").add("gateway");
+            }
+        });
+    }
+
+    @Test
+    void servesLastCheckpointDuringResnapshotAfterBareMajorityResumed() throws IOException {
+        List<NodeId> members = listNodes().subList(0, GATEWAY_INDEX);
+        cluster.killNode(members.get(0));
+        Checkpoint initial = confirmEdit();
+        cluster.killNode(members.get(1));
+        // A snapshot begins by counting documents, so it cannot end before this fault does.
+        simulator.injectFault(new Fault.FailCommands(List.of("count"), 262, 1, UNTIL_CLEARED));
+        simulator.injectFault(new Fault.InvalidateStream(ALL_STREAMS));
+        startNodes(members.subList(1, 2));
+        waitForStream(stream -> countResnapshots(stream) > 0);
+
+        cluster.killNode(listNodes().get(GATEWAY_INDEX));
+        int checkpointCount = tablet.getCheckpoints().size();
+        startNodes(List.of(members.get(0), listNodes().get(GATEWAY_INDEX)));
+        await().atMost(TIMEOUT).until(() -> tablet.getCheckpoints().size() > checkpointCount);
+        assertThat(tablet.getCheckpoints().get(checkpointCount).rows()).isEqualTo(initial.rows());
+        try (RecordingTablet emptyTablet = connectTablet()) {
+            assertThat(emptyTablet.waitForCheckpoint(initial.id()).rows()).isEqualTo(initial.rows());
+        }
+        assertThat(requestCheckpoint(RULE_SET, USER_ID).join().body()).contains("SNAPSHOT_IN_PROGRESS");
+        simulator.clearFaults();
+        confirmEdit();
+    }
+
+    @Test
+    void confirmsEditsThroughGatewayThatOutlivedRestoreOfAllMembers(@TempDir Path backups) throws IOException {
+        List<NodeId> members = listNodes().subList(0, GATEWAY_INDEX);
+        members.forEach(cluster::killNode);
+        for (NodeId member : members) {
+            DiskFaults.copyDirectory(cluster.getDataDirectory(member), backups.resolve(member.value()));
+        }
+        startNodes(members);
+        // The restored log must not reach the gateway's index by itself within the timeout.
+        long backupIndex =
+                waitForState("streaming").requiredAt("/counters/logIndex").asLong();
+        while (waitForState("streaming").requiredAt("/counters/logIndex").asLong()
+                < backupIndex + 10 * TIMEOUT.toSeconds()) {
+            for (int count = 0; count < 100; count++) {
+                requestAnswer(RULE_SET, "user-" + count).join();
+            }
+        }
+        Checkpoint last = confirmEdit();
+        members.forEach(cluster::killNode);
+        for (NodeId member : members) {
+            Directories.deleteIfExists(cluster.getDataDirectory(member));
+            DiskFaults.copyDirectory(backups.resolve(member.value()), cluster.getDataDirectory(member));
+        }
+        startNodes(members);
+        assertThat(confirmEdit().id()).isGreaterThan(last.id());
+        assertThat(tablet.getCheckpoints().stream().map(Checkpoint::id).toList())
+                .isSorted();
+    }
+}

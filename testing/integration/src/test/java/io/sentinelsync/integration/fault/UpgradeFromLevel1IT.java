@@ -1,0 +1,9 @@
+package io.sentinelsync.integration.fault;
+
+import io.sentinelsync.integration.NodeReleases.Release;
+
+class UpgradeFromLevel1IT extends UpgradeScenarios {
+    UpgradeFromLevel1IT() {
+        super(Release.VERSION_0_1, "UNKNOWN_FORMAT_VERSION");
+    }
+}

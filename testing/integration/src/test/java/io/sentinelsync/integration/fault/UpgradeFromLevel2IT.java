@@ -1,0 +1,9 @@
+package io.sentinelsync.integration.fault;
+
+import io.sentinelsync.integration.NodeReleases.Release;
+
+class UpgradeFromLevel2IT extends UpgradeScenarios {
+    UpgradeFromLevel2IT() {
+        super(Release.VERSION_0_2, "FEATURE_LEVEL_UNSUPPORTED");
+    }
+}

@@ -1,0 +1,192 @@
+package io.sentinelsync.integration.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.Directories;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.integration.NodeReleases;
+import io.sentinelsync.integration.NodeReleases.Release;
+import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.localcluster.LocalClusterSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** Takes one cluster of real processes from an earlier release to this one. Each test continues from the last. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+abstract class UpgradeScenarios extends FaultClusterFixture {
+    private static final int NOTE_COUNT = 200;
+
+    private final Release previous;
+    private final String refusalCode;
+    private NodeReleases releases;
+    private int initialOperationCount;
+
+    /** {@code refusalCode} is the error with which {@code previous} refuses the data of a later feature level. */
+    UpgradeScenarios(Release previous, String refusalCode) {
+        super(3);
+        this.previous = previous;
+        this.refusalCode = refusalCode;
+    }
+
+    @Override
+    LocalClusterSettings createSettings(Path directory) throws IOException {
+        releases = new NodeReleases(directory, previous);
+        return releases.applyTo(super.createSettings(directory));
+    }
+
+    @BeforeEach
+    void recordOperationCount() {
+        initialOperationCount = confirmEdit().operationCount();
+    }
+
+    /** No earlier release records the cluster's database, and its nodes send their stamps to the first node. */
+    @Test
+    @Order(0)
+    void refusesFirstUpgradedNodeWithEmptyDatabaseOrCopy() throws IOException {
+        var sources = new SourceConfigurations(cluster);
+        List<NodeId> firstNode = listNodes().subList(0, 1);
+        String uri = cluster.getDescriptor().sourceUri();
+        releases.selectCurrent(0);
+        try (MongoClient client = MongoClients.create(uri)) {
+            SourceConfigurations.copyDatabase(database, client.getDatabase("copy"));
+            for (String name : List.of("empty", "copy")) {
+                List<Document> sentinels = SourceConfigurations.readSentinels(client.getDatabase(name));
+                sources.restartNodes(firstNode, uri, name);
+
+                sources.checkOnlyNodeRefused(firstNode.get(0), "/" + name);
+                listNodes().forEach(node -> confirmEdit());
+                assertThat(SourceConfigurations.readSentinels(client.getDatabase(name)))
+                        .isEqualTo(sentinels);
+            }
+        } finally {
+            releases.selectPrevious(0);
+            sources.restartNodes(firstNode, uri, database.getName());
+        }
+        assertThat(countResnapshots()).isZero();
+    }
+
+    @Test
+    @Order(1)
+    void servesWithMixedReleasesAndRollsBackBeforeLevelIsRaised() {
+        IntStream.range(0, NOTE_COUNT).forEach(index -> writeNote("note-" + index, "content-" + index));
+        recordOperationCount();
+        assertThat(readFeatureLevel()).isEqualTo(previous.getFeatureLevel());
+
+        releases.selectCurrent(0);
+        releases.selectCurrent(1);
+        restartNodes(listNodes().subList(0, 2));
+        waitForLevel(previous.getFeatureLevel());
+        confirmEditOnEveryNode();
+
+        // Without the third node, the upgraded nodes lead every group and write everything that is stored.
+        cluster.stopNode(listNodes().get(2));
+        confirmEdit();
+        releases.selectPrevious(0);
+        releases.selectPrevious(1);
+        restartNodes(listNodes());
+
+        assertThat(readFeatureLevel()).isEqualTo(previous.getFeatureLevel());
+        checkContinuity();
+    }
+
+    @Test
+    @Order(2)
+    void opensDataOfPreviousReleaseAfterCrashOfAllNodes() {
+        listNodes().forEach(cluster::killNode);
+        writeNote("written-while-stopped", "content");
+
+        IntStream.range(0, 3).forEach(releases::selectCurrent);
+        startNodes(listNodes());
+        waitForLevel(FeatureLevel.LATEST);
+        checkContinuity();
+
+        restartNodes(listNodes());
+        checkContinuity();
+    }
+
+    @Test
+    @Order(3)
+    void refusesPreviousReleaseOnceLevelIsRaised() throws IOException {
+        NodeId node = listNodes().get(2);
+        Path dataDirectory = cluster.getDataDirectory(node);
+        cluster.stopNode(node);
+        Map<Path, HashCode> storedFiles = hashFiles(dataDirectory);
+        releases.selectPrevious(2);
+
+        assertThatThrownBy(() -> startNodes(List.of(node))).hasMessageContaining(refusalCode);
+        assertThat(hashFiles(dataDirectory)).isEqualTo(storedFiles);
+
+        // With an empty disk the previous release has nothing to refuse, so the other nodes refuse it.
+        Directories.deleteIfExists(dataDirectory);
+        cluster.startNode(node);
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        Files.readString(cluster.getLogFile(listNodes().get(0))).contains("FEATURE_LEVEL_UNSUPPORTED"));
+        assertThat(cluster.waitUntilJoined(List.of(node), Duration.ofSeconds(2)))
+                .isFalse();
+
+        releases.selectCurrent(2);
+        restartNodes(List.of(node));
+        checkContinuity();
+    }
+
+    private static Map<Path, HashCode> hashFiles(Path directory) throws IOException {
+        Map<Path, HashCode> hashes = new TreeMap<>();
+        for (Path file : MoreFiles.fileTraverser().breadthFirst(directory)) {
+            if (Files.isRegularFile(file)) {
+                hashes.put(file, MoreFiles.asByteSource(file).hash(Hashing.murmur3_128()));
+            }
+        }
+        return hashes;
+    }
+
+    private void restartNodes(List<NodeId> nodeIds) {
+        nodeIds.forEach(cluster::killNode);
+        startNodes(nodeIds);
+    }
+
+    /** Release 0.1.0 reports no level. */
+    private FeatureLevel readFeatureLevel() {
+        return new FeatureLevel(
+                cluster.getAdmin().getStatus().path("featureLevel").asInt(1));
+    }
+
+    private void waitForLevel(FeatureLevel level) {
+        cluster.getAdmin()
+                .waitForStatus(TIMEOUT, status -> status.path("featureLevel").asInt() == level.value());
+    }
+
+    private Checkpoint confirmEditOnEveryNode() {
+        cluster.waitUntilServing(TIMEOUT);
+        return listNodes().stream().map(node -> confirmEdit()).toList().get(2);
+    }
+
+    private void checkContinuity() {
+        Checkpoint checkpoint = confirmEditOnEveryNode();
+        assertThat(checkpoint.rows()).hasSizeGreaterThan(NOTE_COUNT);
+        assertThat(checkpoint.operationCount() - initialOperationCount)
+                .as("operations downloaded since the first restart")
+                .isLessThan(20);
+        assertThat(countResnapshots()).isZero();
+    }
+}

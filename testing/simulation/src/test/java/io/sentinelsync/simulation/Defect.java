@@ -1,0 +1,28 @@
+package io.sentinelsync.simulation;
+
+/** Faults in the service itself, introduced around the production classes to show that the checker finds them. */
+enum Defect {
+    NONE,
+    REQUEST_JOINS_BUMP_IN_FLIGHT,
+    ANSWER_ON_ACKNOWLEDGEMENT,
+    TOKEN_SAVED_BEFORE_EVENTS,
+    EVENT_APPLIED_TWICE,
+    MISSING_REMOVE,
+    SCOPE_NAMES_OTHER_COLLECTION,
+    COMPARISON_IGNORES_HASHES,
+    WORKER_HIDES_STALE_READ,
+    WORKER_USES_RULES_OF_FIRST_STREAM,
+    WORKER_REUSES_EARLIER_READ,
+    SPOOL_OMITS_EVENT,
+    SPOOL_CLAIMS_WIDER_COVERAGE,
+    CHANGEOVER_IS_NOT_VERIFIED,
+    REOPEN_IS_NOT_REPORTED;
+
+    boolean changesEntries() {
+        return this == TOKEN_SAVED_BEFORE_EVENTS || this == MISSING_REMOVE;
+    }
+
+    boolean needsSpools() {
+        return compareTo(SPOOL_OMITS_EVENT) >= 0;
+    }
+}

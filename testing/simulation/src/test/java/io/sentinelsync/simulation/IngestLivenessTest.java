@@ -1,0 +1,237 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.sentinel.Stamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** No stream re-snapshots while the source, or a spool that will return, holds its position. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("listSeeds")
+class IngestLivenessTest extends ScenarioTestBase {
+    private static final Duration BEYOND_RETENTION = ModelSource.RETENTION.plusSeconds(10);
+    private static final Duration WRITE_INTERVAL = Duration.ofMillis(50);
+
+    enum Return {
+        INTACT,
+        EMPTY,
+        EXPIRED_TOKEN
+    }
+
+    private final List<ModelSpool> spools = simulation.spools;
+    private int writeCount;
+
+    IngestLivenessTest(long seed) {
+        super(seed);
+        simulation.segmentBytes = 20_000;
+        simulation.startSpools();
+    }
+
+    @BeforeEach
+    void awaitSteadyState() {
+        loop.runFor(Duration.ofSeconds(15));
+    }
+
+    /** The other readers then restart too, and must continue at the gap although they have copied later events. */
+    @ParameterizedTest
+    @EnumSource
+    void keepsPositionWhenSpoolReturnsWhileOtherReadersLag(Return kind) {
+        stream.getLeader().crashLeader();
+        writeFor(Duration.ofSeconds(2));
+        spools.get(0).crashSpool();
+        writeFor(Duration.ofSeconds(kind == Return.EXPIRED_TOKEN ? 40 : 2));
+        raiseLag(spools.subList(1, 3), 30);
+        if (kind == Return.EMPTY) {
+            spools.get(0).disk.eraseFiles();
+        }
+
+        spools.get(0).startSpool();
+        writeFor(Duration.ofSeconds(8));
+        spools.subList(1, 3).forEach(ModelSpool::crashSpool);
+        spools.forEach(ModelSpool::startSpool);
+        spools.forEach(spool -> spool.setLag(Duration.ZERO));
+        writeFor(BEYOND_RETENTION);
+        stream.electLeader();
+
+        assertAppliedEveryWriteOnce();
+    }
+
+    @Test
+    void stallsAndNamesOnlySpoolThatHoldsPositionUntilItReturns() {
+        recordOnlyOnThirdSpool();
+        spools.get(2).crashSpool();
+        spools.subList(0, 2).forEach(ModelSpool::startSpool);
+
+        stream.electLeader();
+        writeFor(Duration.ofSeconds(30));
+
+        Reason stall = stream.getLeader().protocol.getHealth(loop.getNanos()).stall();
+        assertThat(stall.code()).isEqualTo("SPOOL_AWAITED");
+        assertThat(stall.message()).contains("third");
+        writeFor(BEYOND_RETENTION);
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void resumesWhenOnlySpoolThatHoldsPositionReturns() {
+        recordOnlyOnThirdSpool();
+        spools.get(2).crashSpool();
+        stream.electLeader();
+        writeFor(Duration.ofSeconds(30));
+
+        spools.forEach(ModelSpool::startSpool);
+
+        assertAppliedEveryWriteOnce();
+    }
+
+    @Test
+    void reportsSingleCopyAndHandsItOverBeforeStopping() {
+        recordOnlyOnThirdSpool();
+        assertThat(spools.get(2).getStatus().soleCounterCount()).isPositive();
+        spools.get(2).refusesCopies = true;
+        spools.forEach(ModelSpool::startSpool);
+        writeFor(Duration.ofSeconds(2));
+
+        BooleanSupplier isHandedOver = spools.get(2).startHandover();
+        loop.scheduleTask(Duration.ofSeconds(2), () -> spools.get(2).refusesCopies = false);
+        while (!isHandedOver.getAsBoolean()) {
+            writeFor(WRITE_INTERVAL);
+        }
+        spools.get(2).crashSpool();
+        stream.electLeader();
+
+        assertAppliedEveryWriteOnce();
+        assertThat(spools.subList(0, 2)).allMatch(spool -> spool.getStatus().soleCounterCount() == 0);
+    }
+
+    @Test
+    void keepsSegmentsWhileEveryReadFails() {
+        stream.getLeader().crashLeader();
+        writeFor(BEYOND_RETENTION);
+        spools.forEach(spool -> spool.disk.failsReads = true);
+
+        stream.electLeader();
+        writeFor(Duration.ofSeconds(15));
+        spools.forEach(spool -> spool.disk.failsReads = false);
+
+        assertAppliedEveryWriteOnce();
+    }
+
+    @Test
+    void reportsFullDiskOfSpoolThatOnlyCopies() {
+        stream.getLeader().crashLeader();
+        spools.get(2).disk.failsWrites = true;
+        writeFor(Duration.ofSeconds(10));
+        assertThat(spools.get(2).getStatus().problem()).contains("SPOOL_WRITE_FAILED");
+
+        spools.get(2).disk.failsWrites = false;
+        writeFor(Duration.ofSeconds(5));
+
+        assertThat(spools.get(2).getStatus().problem()).isNull();
+    }
+
+    @Test
+    void reportsLagOfReadersThatLagEqually() {
+        raiseLag(spools, 20);
+        writeFor(Duration.ofSeconds(3));
+
+        assertThat(spools.subList(0, 2))
+                .allSatisfy(spool -> assertThat(spool.getStatus().lagMillis()).isBetween(18_000L, 22_000L));
+    }
+
+    /** The documents are large enough that every reply of the source and of the spools is a backlog. */
+    @Test
+    void addsNoDelayToThatOfLaggingReaders() {
+        stream.getLeader().crashLeader();
+        source.paddingBytes = 100_000;
+        simulation.limits = new ResourceLimits(8 << 20, 8 << 20, 1 << 20);
+        simulation.fetchBytes = 4 << 20;
+        stream.electLeader();
+        raiseLag(spools, 2);
+        for (int burst = 0; burst < 40; burst++) {
+            for (int count = 0; count < 10; count++) {
+                writeDocument();
+            }
+            writeFor(Duration.ofMillis(250));
+        }
+
+        long nonce = stream.requestCheckpoint();
+        writeFor(Duration.ofSeconds(5));
+
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
+    }
+
+    /** Random faults that last beyond the retention. No disk is erased while it might have the only copy of an event. */
+    @Test
+    void keepsPositionUnderRandomLagsRestartsAndReadFailures() {
+        for (int round = 0; round < 4; round++) {
+            stream.getLeader().crashLeader();
+            for (int step = 0; step < 5; step++) {
+                ModelSpool spool = loop.drawElement(spools);
+                List<Runnable> faults = List.of(
+                        () -> raiseLag(spools, loop.getRandom().nextInt(15)),
+                        () -> raiseLag(List.of(spool), loop.getRandom().nextInt(15)),
+                        () -> spools.forEach(ModelSpool::crashSpool),
+                        spool::crashSpool,
+                        () -> spool.disk.failsReads = true,
+                        source::closeCursors);
+                loop.drawElement(faults).run();
+                writeFor(loop.drawDuration(12_000));
+                spools.forEach(other -> other.disk.failsReads = false);
+                spools.forEach(ModelSpool::startSpool);
+                writeFor(Duration.ofSeconds(5));
+            }
+            stream.electLeader();
+            spools.forEach(spool -> spool.setLag(Duration.ZERO));
+            long nonce = stream.requestCheckpoint();
+            assertThat(loop.runUntil(() -> stream.checker.isAnswered(nonce), Duration.ofSeconds(45)))
+                    .isTrue();
+        }
+
+        assertAppliedEveryWriteOnce();
+    }
+
+    private void recordOnlyOnThirdSpool() {
+        stream.getLeader().crashLeader();
+        spools.subList(0, 2).forEach(ModelSpool::crashSpool);
+        writeFor(BEYOND_RETENTION);
+    }
+
+    /** The lag grows more slowly than time passes, so the readers keep getting events. */
+    private void raiseLag(List<ModelSpool> lagging, int seconds) {
+        for (int step = 1; step <= seconds; step++) {
+            Duration lag = Duration.ofSeconds(step);
+            lagging.forEach(spool -> spool.setLag(lag));
+            writeFor(Duration.ofMillis(1500));
+        }
+    }
+
+    private void writeFor(Duration duration) {
+        for (long count = duration.dividedBy(WRITE_INTERVAL); count > 0; count--) {
+            if (count % 4 == 0) {
+                writeDocument();
+            }
+            simulation.sendStamp(new Stamp.CheckpointRequest("another rule set", 1, loop.getNanos()));
+            loop.runFor(WRITE_INTERVAL);
+        }
+    }
+
+    private void writeDocument() {
+        source.putDocument(ORDERS, writeCount++ % DOCUMENT_COUNT, FIRST_OWNER, false);
+    }
+
+    private void assertAppliedEveryWriteOnce() {
+        assertConvergesWithoutResnapshot();
+        assertThat(listNewOperations()).hasSize(writeCount);
+    }
+}

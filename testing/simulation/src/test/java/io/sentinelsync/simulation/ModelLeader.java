@@ -1,0 +1,376 @@
+package io.sentinelsync.simulation;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.ingest.protocol.AsyncCursor;
+import io.sentinelsync.ingest.protocol.CursorRouter;
+import io.sentinelsync.ingest.spool.ResumePoint;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.log.LogEntry;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ResumePosition;
+import io.sentinelsync.replicator.protocol.ChunkComparison;
+import io.sentinelsync.replicator.protocol.ChunkDigest;
+import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.replicator.protocol.EvaluatedDocument;
+import io.sentinelsync.replicator.protocol.KeyProbe;
+import io.sentinelsync.replicator.protocol.StreamEffects;
+import io.sentinelsync.replicator.protocol.StreamEvent;
+import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.replicator.scan.ScanClient;
+import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.stream.Operation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Runs the production {@link StreamProtocol}, with its effects on the model source and log. */
+final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
+    final StreamProtocol protocol;
+
+    private final Simulation simulation;
+    private final EventLoop loop;
+    private final ModelStream stream;
+    private final ModelProcess process;
+    private final CursorRouter router;
+    private final ScanClient scans;
+    private final DocumentEvaluator evaluator;
+    private final Deque<Bytes> entriesInFlight = new ArrayDeque<>();
+    private final List<Operation> withheldOperations = new ArrayList<>();
+    private final long electedAtSequence;
+    private final RandomGenerator probeRandom;
+    private long lastEntryHash;
+    private long currentCursorId;
+    private ModelSource.Cursor cursor;
+    private AsyncCursor routedCursor;
+
+    ModelLeader(Simulation simulation, ModelStream stream) {
+        this.simulation = simulation;
+        this.stream = stream;
+        loop = simulation.loop;
+        process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
+        router = new CursorRouter(stream.id, this, process);
+        electedAtSequence = simulation.source.getLastCommit().sequence;
+        probeRandom = new SplittableRandom(loop.getNanos());
+        lastEntryHash = stream.getState().head().position().hash();
+        scans = new ScanClient(stream.id, process);
+        evaluator = stream.evaluator;
+        protocol = new StreamProtocol(
+                stream.id,
+                Simulation.RULE_SET,
+                Simulation.SETTINGS,
+                simulation.limits,
+                stream.getState(),
+                stream,
+                loop.getRandom(),
+                this,
+                loop.getNanos());
+        sendToLeader(this::handlePeriodicTimer);
+    }
+
+    /** Entries that the leader has already sent can still commit. */
+    void crashLeader() {
+        process.crashProcess();
+    }
+
+    void pauseLeader(Duration duration) {
+        process.pauseProcess(duration);
+    }
+
+    boolean usesSpools() {
+        return router.usesSpools();
+    }
+
+    boolean skipEvents() {
+        return cursor != null && cursor.skipEvents();
+    }
+
+    /** Runs {@code action} as soon as the leader is not paused, unless it has crashed. */
+    void runOnLeader(LongConsumer action) {
+        process.runTask(() -> action.accept(loop.getNanos()));
+    }
+
+    @Override
+    public void openCursor(long cursorId, ResumePoint start) {
+        currentCursorId = cursorId;
+        reportOutcome(
+                router.openCursor(start),
+                (opened, nowNanos) -> {
+                    protocol.onCursorOpened(cursorId, nowNanos);
+                    fetchBatch(cursorId, opened);
+                },
+                (failure, nowNanos) -> protocol.onCursorFailed(cursorId, failure, nowNanos));
+    }
+
+    @Override
+    public CompletableFuture<AsyncCursor> openCursor(ResumeToken token) {
+        stream.directCursorCount++;
+        return process.openSourceCursor(stream.collections, token, opened -> cursor = opened);
+    }
+
+    @Override
+    public CompletableFuture<?> prepareCollections() {
+        return process.callSource(() -> {
+            simulation.source.checkAvailable();
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<ParsedSentinel> readSentinel() {
+        return process.callSource(() -> {
+            simulation.source.checkAvailable();
+            return SentinelDocument.parse(simulation.source.getLastCommit().sentinel);
+        });
+    }
+
+    @Override
+    public ServiceException rejectCursor(SentinelId position, ServiceException cause) {
+        return router.rejectCursor(position, cause);
+    }
+
+    @Override
+    public void closeCursor() {
+        currentCursorId = 0;
+        if (routedCursor != null) {
+            routedCursor.close();
+        }
+    }
+
+    @Override
+    public void requestBarrier(long nonce) {
+        simulation.sendStamp(new Stamp.Barrier(stream.id, nonce));
+    }
+
+    @Override
+    public void reportDamage(long epoch, String reason) {
+        if (!simulation.drawMessageFault()) {
+            simulation.metadata.updateEpoch(latest -> latest.applyDamage(epoch), () -> {});
+        }
+    }
+
+    @Override
+    public void pollCollections(long pollId, Set<String> knownNames) {
+        callSource(
+                () -> simulation.source.pollCollections(stream.collections, knownNames),
+                (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
+                (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
+    }
+
+    /** Probes run throughout every scenario. Their delays have their own generator, so they shift no other random draw. */
+    @Override
+    public void probeKeys(KeyProbe probe) {
+        loop.scheduleTask(drawProbeDelay(), () -> {
+            try {
+                KeyProbe.Result result = probe.compareKeys(
+                        (collection, keys) -> simulation.source.findMissingKeys(collection, keys, probeRandom));
+                process.scheduleTask(drawProbeDelay().toNanos(), () -> protocol.onProbeCompleted(result));
+            } catch (SourceException e) {
+                process.scheduleTask(drawProbeDelay().toNanos(), () -> protocol.onProbeFailed(e));
+            }
+        });
+    }
+
+    @Override
+    public void readChunk(long scanId, ChunkRequest request) {
+        reportOutcome(
+                scans.readChunk(request),
+                (digest, nowNanos) -> protocol.onChunkRead(scanId, digest.orElse(null), nowNanos),
+                (failure, nowNanos) -> protocol.onChunkFailed(scanId, failure, nowNanos));
+    }
+
+    @Override
+    public void compareChunk(long scanId, ChunkComparison comparison) {
+        reportOutcome(
+                scans.compareChunk(comparison),
+                (page, nowNanos) -> protocol.onChunkCompared(scanId, introduceDefect(page), nowNanos),
+                (failure, nowNanos) -> protocol.onChunkFailed(scanId, failure, nowNanos));
+    }
+
+    @Override
+    public void releaseChunk(ChunkDigest digest) {
+        scans.releaseChunk(digest);
+    }
+
+    @Override
+    public void avoidWorker(NodeId worker) {
+        scans.avoidWorker(worker);
+    }
+
+    @Override
+    public boolean hasFeatureLevel2() {
+        return simulation.sharesScans;
+    }
+
+    @Override
+    public void appendEntry(Bytes entry, boolean answersRequests) {
+        entriesInFlight.add(simulation.defect.changesEntries() ? introduceDefect(LogEntry.decode(entry)) : entry);
+        loop.sendMessage(this::commitOldestEntry);
+    }
+
+    @Override
+    public void scheduleTimer(long deadlineNanos) {
+        loop.scheduleTask(Duration.ofNanos(deadlineNanos - loop.getNanos()), () -> runOnLeader(protocol::onTimer));
+    }
+
+    @Override
+    public void recordEvent(Reason event) {
+        stream.events.add(event);
+    }
+
+    @Override
+    public void confirmRecovery() {
+        stream.checker.checkCheckpointFollows(electedAtSequence);
+    }
+
+    private Duration drawProbeDelay() {
+        return Duration.ofMillis(probeRandom.nextInt(probeRandom.nextInt(10) == 0 ? 400 : 4));
+    }
+
+    private void handlePeriodicTimer(long nowNanos) {
+        protocol.observeRuleSet(simulation.floorCheckpointId, 0);
+        for (ModelStream other : simulation.streams) {
+            if (!other.equals(stream) && loop.drawChance(0.1)) {
+                protocol.observeRuleSet(0, other.getProgress().checkpointId());
+            }
+        }
+        protocol.onTimer(nowNanos);
+        if (!simulation.spools.isEmpty() && loop.drawChance(0.1)) {
+            ResumePosition committed = stream.getProgress().position();
+            router.reportPosition(committed == null ? null : committed.sentinel());
+        }
+        loop.scheduleTask(StreamProtocol.TIMER_PERIOD, () -> runOnLeader(this::handlePeriodicTimer));
+    }
+
+    private void fetchBatch(long cursorId, AsyncCursor opened) {
+        if (cursorId != currentCursorId) {
+            opened.close();
+            return;
+        }
+        routedCursor = opened;
+        IndexOverlay.Prefetch prefetch = protocol.openPrefetch();
+        reportOutcome(
+                opened.fetchBatch(Math.max(
+                                simulation.fetchBytes, 64L << loop.getRandom().nextInt(10)))
+                        .thenApply(changes -> {
+                            List<StreamEvent> events = evaluator.evaluateEvents(changes);
+                            StreamEvent.prefetchRecords(events, prefetch);
+                            return events;
+                        }),
+                (events, nowNanos) -> {
+                    if (simulation.defect == Defect.EVENT_APPLIED_TWICE
+                            && !events.isEmpty()
+                            && events.get(0) instanceof EvaluatedDocument
+                            && loop.drawChance(0.05)) {
+                        events.add(0, events.get(0));
+                    }
+                    if (opened.hasAdvanced()) {
+                        protocol.onCursorAdvanced(cursorId, nowNanos);
+                    }
+                    if (simulation.defect == Defect.SCOPE_NAMES_OTHER_COLLECTION) {
+                        events.replaceAll(ModelLeader::replaceScope);
+                    }
+                    protocol.onEvents(cursorId, events, prefetch, nowNanos);
+                    prefetch.close();
+                    fetchBatch(cursorId, opened);
+                },
+                (failure, nowNanos) -> {
+                    prefetch.close();
+                    protocol.onCursorFailed(cursorId, failure, nowNanos);
+                });
+    }
+
+    /** The log can lose an entry while later ones pass, repeat an entry later, or lose the result. */
+    private void commitOldestEntry() {
+        Bytes entry = entriesInFlight.remove();
+        boolean isLost = (process.isCrashed() && loop.drawChance(0.5))
+                || (simulation.drawMessageFault() && loop.drawChance(0.1));
+        boolean isAccepted = !isLost && stream.commitEntry(entry);
+        if (simulation.drawMessageFault()) {
+            loop.sendMessage(() -> stream.commitEntry(entry));
+        }
+        sendToLeader(isAccepted ? protocol::onEntryCommitted : nowNanos -> restartLeader());
+    }
+
+    private void restartLeader() {
+        crashLeader();
+        if (stream.getLeader().equals(this)) {
+            stream.electLeader();
+        }
+    }
+
+    private static StreamEvent replaceScope(StreamEvent event) {
+        return event instanceof StreamEvent.Discontinuity discontinuity
+                        && !discontinuity.collections().isEmpty()
+                ? new StreamEvent.Discontinuity(discontinuity.reason(), List.of("other"))
+                : event;
+    }
+
+    private ChunkComparison.Page introduceDefect(ChunkComparison.Page page) {
+        if (simulation.defect != Defect.COMPARISON_IGNORES_HASHES) {
+            return page;
+        }
+        List<ChunkComparison.Difference> differences = new ArrayList<>(page.differences());
+        differences.removeIf(difference -> difference.previous() != null && difference.current() != null);
+        return new ChunkComparison.Page(differences, page.end(), page.hasDocuments());
+    }
+
+    private Bytes introduceDefect(LogEntry entry) {
+        List<Operation> operations = new ArrayList<>(withheldOperations);
+        operations.addAll(entry.operations());
+        withheldOperations.clear();
+        if (simulation.defect == Defect.MISSING_REMOVE) {
+            operations.removeIf(operation -> operation.kind() == Operation.Kind.REMOVE && loop.drawChance(0.05));
+        } else if (simulation.defect == Defect.TOKEN_SAVED_BEFORE_EVENTS) {
+            // The unpublished operations follow in the next entry, which goes unnoticed until a crash comes between.
+            operations.stream()
+                    .filter(operation -> operation.opId() > entry.progress().checkpointId())
+                    .forEach(withheldOperations::add);
+            operations.removeAll(withheldOperations);
+        }
+        Bytes encoded = new LogEntry(
+                        lastEntryHash, entry.progress(), entry.requests(), operations, entry.indexChanges())
+                .encode();
+        lastEntryHash = encoded.computeHash();
+        return encoded;
+    }
+
+    private <T> void callSource(Supplier<T> call, ObjLongConsumer<T> onSuccess, ObjLongConsumer<Throwable> onFailure) {
+        reportOutcome(process.callSource(call), onSuccess, onFailure);
+    }
+
+    /** The delay lets entries commit between the prefetch of a batch and its delivery. */
+    private <T> void reportOutcome(
+            CompletableFuture<T> result, ObjLongConsumer<T> onSuccess, ObjLongConsumer<Throwable> onFailure) {
+        result.whenComplete((value, failure) ->
+                process.scheduleTask(loop.drawDuration(2).toNanos(), () -> {
+                    if (failure == null) {
+                        onSuccess.accept(value, loop.getNanos());
+                    } else if (ServiceException.unwrapFailure(failure) instanceof ServiceException cause) {
+                        onFailure.accept(cause, loop.getNanos());
+                    } else {
+                        process.reportDefect(failure);
+                    }
+                }));
+    }
+
+    private void sendToLeader(LongConsumer action) {
+        loop.sendMessage(() -> runOnLeader(action));
+    }
+}

@@ -1,0 +1,462 @@
+package io.sentinelsync.simulation;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.replicator.protocol.CollectionPoll;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+
+/** A source with opaque tokens, limited retention and lagging servers. It keeps every state for the checker. */
+final class ModelSource {
+    static final Duration RETENTION = Duration.ofSeconds(60);
+    static final int MAX_DOCUMENT_COUNT = 200;
+    static final int CHANNEL_COUNT = 2;
+    static final CollectionFilter ALL_COLLECTIONS = CollectionFilter.of(List.of(), List.of(""));
+
+    private static final List<DocumentKey> KEYS = IntStream.range(0, MAX_DOCUMENT_COUNT)
+            .mapToObj(id -> DocumentKey.fromBsonValue(new BsonInt32(id)))
+            .toList();
+
+    record StoredCollection(String identity, SortedMap<Integer, ModelDocument> documents) {}
+
+    /** A write and the state after it. A restore from backup makes the commits a tree. */
+    static final class Commit {
+        /** The real-time order of all commits, those undone by a restore included. */
+        long sequence;
+
+        int logIndex;
+        long nanos;
+        Commit parent;
+        Map<String, StoredCollection> collections = Map.of();
+        Bytes sentinel;
+        boolean isSentinelWrite;
+        ChangeEvent dataEvent;
+
+        ModelDocument findDocument(String collection, int id) {
+            StoredCollection stored = collections.get(collection);
+            return stored == null ? null : stored.documents().get(id);
+        }
+    }
+
+    /** An open change stream. */
+    final class Cursor {
+        private final long generation = cursorGeneration;
+        private final CollectionFilter filter;
+        private int nextIndex;
+        private boolean isClosed;
+
+        /** The number of further document events after which the cursor delivers one twice, or negative for never. */
+        int eventsUntilRedelivery = -1;
+
+        /** The cursor delivers only commits of at least this age, as one does that has a backlog. */
+        Duration lag = Duration.ZERO;
+
+        private Cursor(CollectionFilter filter, int nextIndex) {
+            this.filter = filter;
+            this.nextIndex = nextIndex;
+        }
+
+        /** Runs {@code action} once a fetch would return events or fail. */
+        void awaitCommit(Runnable action) {
+            if (nextIndex < log.size() && !isDeliverable()) {
+                loop.scheduleTask(Duration.ofMillis(20), action);
+            } else if (nextIndex < log.size() || generation != cursorGeneration) {
+                action.run();
+            } else {
+                commitListeners.add(action);
+            }
+        }
+
+        List<ChangeEvent> fetchBatch(int maxCount) {
+            checkAvailable();
+            if (!isOpen()) {
+                throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The cursor was closed.");
+            }
+            List<ChangeEvent> events = new ArrayList<>();
+            while (nextIndex < log.size() && events.size() < maxCount && !holdsCursors && isDeliverable()) {
+                Commit commit = checkRetained(log.get(nextIndex++));
+                if (commit.isSentinelWrite) {
+                    Commit image = hasReadTimeImages ? getLastCommit() : commit;
+                    events.add(new ChangeEvent.SentinelChange(issueToken(commit), image.sentinel));
+                } else if (commit.dataEvent instanceof ChangeEvent.DocumentChange change
+                        && filter.matchesCollection(change.collection())) {
+                    events.addAll(Collections.nCopies(eventsUntilRedelivery-- == 0 ? 2 : 1, change));
+                } else if (commit.dataEvent instanceof ChangeEvent.Discontinuity change && change.affects(filter)) {
+                    events.add(change);
+                }
+            }
+            return events;
+        }
+
+        private boolean isDeliverable() {
+            return loop.getNanos() - log.get(nextIndex).nanos >= lag.toNanos();
+        }
+
+        void closeCursor() {
+            isClosed = true;
+        }
+
+        boolean isOpen() {
+            return !isClosed && generation == cursorGeneration;
+        }
+
+        /** Silently omits the undelivered events, if there is a sentinel write among them to reveal the gap. */
+        boolean skipEvents() {
+            boolean isDetectable = log.stream().skip(nextIndex).anyMatch(commit -> commit.isSentinelWrite);
+            if (isDetectable) {
+                nextIndex = log.size();
+            }
+            return isDetectable;
+        }
+    }
+
+    private final EventLoop loop;
+    private final List<Commit> log = new ArrayList<>(List.of(new Commit()));
+    private final Map<ResumeToken, Commit> tokens = new HashMap<>();
+    private final Map<Long, List<Commit>> sentinelWritesByCounter = new HashMap<>();
+    private List<Runnable> commitListeners = new ArrayList<>();
+    private final Map<String, List<PendingRange>> splits = new HashMap<>();
+    private long lastSequence;
+    private long cursorGeneration;
+
+    /** Added to each document.  */
+    int paddingBytes;
+
+    int outageCount;
+    int maxRedeliveredEvents;
+    boolean skipsOnResume;
+    boolean holdsCursors;
+
+    /** Whether a sentinel event carries the document as of its delivery, which violates A2. */
+    boolean hasReadTimeImages;
+
+    /** Whether a held cursor reports progress, as one does that skips writes to other databases. */
+    boolean advancesHeldCursors;
+
+    boolean reportsIdentities = true;
+    boolean hasSilentChanges = true;
+    SourceException postImageTimeout;
+    int maxReadLagCommits;
+    double splitLossProbability;
+
+    /** The estimate that a poll gives for each range. */
+    long rangeDocumentCount = 5;
+
+    /** The state from which every scan is served, or null for a recent one. */
+    Commit frozenReadState;
+
+    /** The collection of every document that a scan has returned. */
+    final Multiset<String> scannedCollections = HashMultiset.create();
+
+    Runnable beforePoll = () -> {};
+    Runnable beforeProbe = () -> {};
+    Runnable beforeChunkRead = () -> {};
+
+    ModelSource(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    Commit getLastCommit() {
+        return log.get(log.size() - 1);
+    }
+
+    /** Returns one of the last {@code maxDistance + 1} commits. */
+    Commit drawRecentCommit(int maxDistance) {
+        return log.get(Math.max(0, log.size() - 1 - loop.getRandom().nextInt(maxDistance + 1)));
+    }
+
+    List<Commit> findSentinelWrites(long counter) {
+        return sentinelWritesByCounter.getOrDefault(counter, List.of());
+    }
+
+    void putDocument(String collection, int id, int ownerMask, boolean isInvalid) {
+        writeDocument(collection, id, new ModelDocument(id, ownerMask, lastSequence + 1, isInvalid));
+    }
+
+    void deleteDocument(String collection, int id) {
+        if (getLastCommit().findDocument(collection, id) != null) {
+            writeDocument(collection, id, null);
+        }
+    }
+
+    /** Renames {@code collection} over {@code target}, or drops it if {@code target} is null. */
+    void moveCollection(String collection, String target, boolean isReported) {
+        Map<String, StoredCollection> collections = new TreeMap<>(getLastCommit().collections);
+        StoredCollection moved = collections.remove(collection);
+        if (moved == null) {
+            return;
+        }
+        Commit commit = appendCommit();
+        if (target != null) {
+            // The rename writes the documents of target, so they get its version.
+            SortedMap<Integer, ModelDocument> documents = new TreeMap<>(moved.documents());
+            documents.replaceAll((id, old) -> new ModelDocument(id, old.ownerMask(), commit.sequence, old.isInvalid()));
+            collections.put(target, new StoredCollection("identity" + commit.sequence, documents));
+        }
+        commit.collections = collections;
+        List<String> names = target == null ? List.of(collection) : List.of(collection, target);
+        commit.dataEvent =
+                isReported ? new ChangeEvent.Discontinuity("A collection was dropped or renamed.", names) : null;
+    }
+
+    /** Creates {@code collection} with one document and no event, as a rename from outside the rules does. */
+    void renameIntoRules(String collection, int ownerMask) {
+        putDocument(collection, 0, ownerMask, false);
+        getLastCommit().dataEvent = null;
+    }
+
+    /** Removes every document of {@code collection} with no event, and keeps its identity. */
+    void truncateCollection(String collection) {
+        Commit commit = appendCommit();
+        commit.collections = new TreeMap<>(commit.collections);
+        commit.collections.computeIfPresent(
+                collection, (name, stored) -> new StoredCollection(stored.identity(), new TreeMap<>()));
+    }
+
+    /** Writes a document, and reports that as a source that has stored no post-image does. */
+    void putWithoutPostImage(String collection, int id, int ownerMask) {
+        putDocument(collection, id, ownerMask, false);
+        getLastCommit().dataEvent = new ChangeEvent.Discontinuity("The post-image is missing.", List.of(collection));
+    }
+
+    /** Reports a discontinuity of the whole database. */
+    void invalidateStreams() {
+        appendCommit().dataEvent = new ChangeEvent.Discontinuity("The change stream was invalidated.", List.of());
+    }
+
+    Commit writeSentinel(Bytes sentinel) {
+        Commit commit = appendCommit();
+        commit.sentinel = sentinel;
+        commit.isSentinelWrite = true;
+        return commit;
+    }
+
+    Commit writeSentinel(SentinelDocument sentinel) {
+        Commit commit = writeSentinel(sentinel.toBytes());
+        sentinelWritesByCounter
+                .computeIfAbsent(sentinel.counter(), counter -> new ArrayList<>())
+                .add(commit);
+        return commit;
+    }
+
+    void repeatLastBump() {
+        var last = (SentinelDocument) SentinelDocument.parse(getLastCommit().sentinel);
+        writeSentinel(
+                new SentinelDocument(last.epoch(), last.counter() + 1, last.nonce(), last.barriers(), last.requests()));
+    }
+
+    /** With {@code updatesComplement} the sentinel stays well formed, so that only the counter's value shows the damage. */
+    void overwriteCounter(LongUnaryOperator change, boolean updatesComplement) {
+        if (SentinelDocument.parse(getLastCommit().sentinel) instanceof SentinelDocument current) {
+            long counter = change.applyAsLong(current.counter());
+            writeSentinel(RawBson.encodeDocument(current.toBsonDocument()
+                    .append("counter", new BsonInt64(counter))
+                    .append("complement", new BsonInt64(updatesComplement ? -counter : -current.counter()))));
+        }
+    }
+
+    /** Writes the sentinel of {@code earlier} again, as an update of an unrelated field or an import of a dump does. */
+    void rewriteSentinel(Commit earlier) {
+        if (SentinelDocument.parse(earlier.sentinel) instanceof SentinelDocument document) {
+            writeSentinel(document);
+        }
+    }
+
+    void deleteSentinel() {
+        writeSentinel((Bytes) null);
+    }
+
+    /** Undoes everything after {@code backup}. Tokens from the undone commits are accepted and start at the present. */
+    void restoreBackup(Commit backup) {
+        log.subList(backup.logIndex + 1, log.size()).clear();
+        closeCursors();
+    }
+
+    boolean wasRestored() {
+        return lastSequence >= log.size();
+    }
+
+    void invalidateTokens() {
+        tokens.clear();
+        closeCursors();
+    }
+
+    void closeCursors() {
+        cursorGeneration++;
+        notifyListeners();
+    }
+
+    Cursor openCursor(CollectionFilter filter, ResumeToken token) {
+        checkAvailable();
+        int nextIndex = log.size();
+        if (token != null) {
+            Commit commit = tokens.get(token);
+            if (commit == null) {
+                throw new SourceException(SourceError.RESUME_TOKEN_REJECTED, "The token is invalid.");
+            }
+            if (skipsOnResume
+                    || commit.logIndex >= log.size()
+                    || !log.get(commit.logIndex).equals(commit)) {
+                return new Cursor(filter, nextIndex);
+            }
+            nextIndex = checkRetained(commit).logIndex + 1;
+        }
+        int redeliveredCount = loop.getRandom().nextInt(maxRedeliveredEvents + 1);
+        while (redeliveredCount-- > 0 && nextIndex > 1 && isRetained(log.get(nextIndex - 1), RETENTION.dividedBy(2))) {
+            nextIndex--;
+        }
+        return new Cursor(filter, nextIndex);
+    }
+
+    CollectionPoll pollCollections(CollectionFilter filter, Set<String> knownNames) {
+        beforePoll.run();
+        Commit state = selectReadState();
+        List<CollectionInfo> collections = new ArrayList<>();
+        List<PendingRange> ranges = new ArrayList<>();
+        Maps.filterKeys(state.collections, filter::matchesCollection).forEach((name, stored) -> {
+            collections.add(new CollectionInfo(name, reportsIdentities ? stored.identity() : ""));
+            if (!knownNames.contains(name)) {
+                // Streams usually get the same split. They get different ones after the worker that made it restarts.
+                if (loop.drawChance(splitLossProbability)) {
+                    splits.remove(stored.identity());
+                }
+                ranges.addAll(splits.computeIfAbsent(stored.identity(), unused -> splitCollection(name, stored)));
+            }
+        });
+        return new CollectionPoll(
+                SentinelDocument.parse(state.sentinel), collections, ranges, hasSilentChanges, postImageTimeout);
+    }
+
+    List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys, RandomGenerator random) {
+        beforeProbe.run();
+        checkAvailable();
+        int lagCommits = random.nextBoolean() ? random.nextInt(maxReadLagCommits + 1) : 0;
+        Commit state = frozenReadState != null ? frozenReadState : log.get(Math.max(0, log.size() - 1 - lagCommits));
+        return keys.stream()
+                .filter(key -> state.findDocument(collection, KEYS.indexOf(key)) == null)
+                .toList();
+    }
+
+    private List<PendingRange> splitCollection(String name, StoredCollection stored) {
+        List<PendingRange> ranges = new ArrayList<>();
+        DocumentKey start = DocumentKey.BEFORE_ALL;
+        for (int id : stored.documents().keySet()) {
+            if (loop.drawChance(0.2)) {
+                ranges.add(new PendingRange(
+                        name, new KeyRange(start, KEYS.get(id)), rangeDocumentCount, ranges.size() % CHANNEL_COUNT));
+                start = KEYS.get(id);
+            }
+        }
+        ranges.add(new PendingRange(
+                name, new KeyRange(start, DocumentKey.AFTER_ALL), rangeDocumentCount, ranges.size() % CHANNEL_COUNT));
+        return ranges;
+    }
+
+    Chunk readChunk(PendingRange request, int maxDocumentCount) {
+        beforeChunkRead.run();
+        Commit state = selectReadState();
+        KeyRange keys = request.keys();
+        List<Chunk.ScannedDocument> documents = Stream.ofNullable(state.collections.get(request.collection()))
+                .flatMap(stored -> stored.documents().values().stream())
+                .filter(document -> keys.containsKey(KEYS.get(document.id())))
+                .limit(maxDocumentCount)
+                .map(document -> new Chunk.ScannedDocument(KEYS.get(document.id()), document.encode(paddingBytes)))
+                .toList();
+        documents.forEach(unused -> scannedCollections.add(request.collection()));
+        if (documents.size() < maxDocumentCount) {
+            return new Chunk(state.sentinel, documents, keys, null);
+        }
+        DocumentKey end = documents.get(documents.size() - 1).key().getSuccessor();
+        return new Chunk(state.sentinel, documents, new KeyRange(keys.start(), end), new KeyRange(end, keys.end()));
+    }
+
+    private Commit selectReadState() {
+        checkAvailable();
+        return frozenReadState != null
+                ? frozenReadState
+                : drawRecentCommit(loop.drawChance(0.3) ? maxReadLagCommits : 0);
+    }
+
+    private void writeDocument(String collection, int id, ModelDocument document) {
+        Commit commit = appendCommit();
+        StoredCollection stored = commit.collections.getOrDefault(
+                collection, new StoredCollection("identity" + commit.sequence, new TreeMap<>()));
+        SortedMap<Integer, ModelDocument> documents = new TreeMap<>(stored.documents());
+        documents.compute(id, (key, previous) -> document);
+        commit.collections = new TreeMap<>(commit.collections);
+        commit.collections.put(collection, new StoredCollection(stored.identity(), documents));
+        commit.dataEvent = new ChangeEvent.DocumentChange(
+                collection, KEYS.get(id), document == null ? null : document.encode(paddingBytes));
+    }
+
+    private Commit appendCommit() {
+        var commit = new Commit();
+        commit.sequence = ++lastSequence;
+        commit.logIndex = log.size();
+        commit.nanos = loop.getNanos();
+        commit.parent = getLastCommit();
+        commit.collections = commit.parent.collections;
+        commit.sentinel = commit.parent.sentinel;
+        log.add(commit);
+        notifyListeners();
+        return commit;
+    }
+
+    private void notifyListeners() {
+        commitListeners.forEach(listener -> loop.scheduleTask(Duration.ZERO, listener));
+        commitListeners = new ArrayList<>();
+    }
+
+    private ResumeToken issueToken(Commit commit) {
+        var token = new ResumeToken(new BinaryWriter(Long.BYTES)
+                .writeLong(loop.getRandom().nextLong())
+                .toBytes());
+        tokens.put(token, commit);
+        return token;
+    }
+
+    void checkAvailable() {
+        if (outageCount > 0) {
+            throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The source is failing over.");
+        }
+    }
+
+    private Commit checkRetained(Commit commit) {
+        if (!isRetained(commit, RETENTION)) {
+            throw new SourceException(SourceError.RESUME_TOKEN_EXPIRED, "The token has expired.");
+        }
+        return commit;
+    }
+
+    private boolean isRetained(Commit commit, Duration maxAge) {
+        return loop.getNanos() - commit.nanos <= maxAge.toNanos();
+    }
+}

@@ -1,0 +1,136 @@
+package io.sentinelsync.simulation;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.StreamFilter;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.LogEntry;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.rules.BucketRow;
+import io.sentinelsync.rules.DocumentRejectedException;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.CollectionFilter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A stream's log and applied index, and its leaders. Unlike Raft, the log has no terms: it takes entries from every leader
+ * that is still running, so only the predecessor rule (I3) fences them.
+ */
+final class ModelStream implements IndexReader {
+    final StreamId id;
+    final int ownerMask;
+    final CollectionFilter collections;
+    final PromiseChecker checker;
+    final DocumentEvaluator evaluator;
+    final List<Reason> events = new ArrayList<>();
+    final List<LogEntry> entries = new ArrayList<>();
+
+    private final Simulation simulation;
+    private final NavigableMap<Bytes, Bytes> index = new TreeMap<>();
+    private AppliedState state = AppliedState.INITIAL;
+    private long lastLogIndex;
+    private ModelLeader leader;
+
+    /** How often the stream has opened a cursor of its own on the source. */
+    int directCursorCount;
+
+    int compressedEntryCount;
+
+    ModelStream(Simulation simulation, int ownerMask, CollectionFilter collections) {
+        this.collections = collections;
+        this.simulation = simulation;
+        this.ownerMask = ownerMask;
+        id = StreamId.generate(simulation.loop.getRandom());
+        checker = new PromiseChecker(simulation.source, ownerMask, collections::matchesCollection);
+        evaluator = new DocumentEvaluator(
+                this::evaluateRules, simulation.metadata::getLocalEpoch, simulation.metadata::getLatestEpoch);
+    }
+
+    StreamFilter getFilter() {
+        return new StreamFilter(collections, (collection, encoded) -> {
+            ModelDocument document = ModelDocument.decode(encoded);
+            return document.isInvalid() || (document.ownerMask() & ownerMask) != 0;
+        });
+    }
+
+    AppliedState getState() {
+        return state;
+    }
+
+    StreamProgress getProgress() {
+        return state.progress();
+    }
+
+    ScanPlan getScanPlan() {
+        return ScanPlan.readFrom(this);
+    }
+
+    ModelLeader getLeader() {
+        return leader;
+    }
+
+    /** Starts a leader without telling the previous one. */
+    void electLeader() {
+        leader = new ModelLeader(simulation, this);
+    }
+
+    /** Asks for a checkpoint that covers every write so far, and repeats the request as a gateway does. */
+    long requestCheckpoint() {
+        long nonce = simulation.loop.getRandom().nextLong();
+        checker.recordRequest(nonce);
+        sendRequest(new Stamp.CheckpointRequest(Simulation.RULE_SET, 1, nonce));
+        return nonce;
+    }
+
+    /** Commits and applies an entry, and returns whether it was accepted. */
+    boolean commitEntry(Bytes encoded) {
+        LogEntry entry = LogEntry.decode(encoded);
+        AppliedState next = AppliedState.acceptEntry(state.head(), ++lastLogIndex, entry, encoded);
+        if (next == null) {
+            return false;
+        }
+        entry.indexChanges().forEach(change -> index.compute(change.key(), (key, previous) -> change.value()));
+        state = next;
+        entries.add(entry);
+        compressedEntryCount += encoded.equals(entry.encode()) ? 0 : 1;
+        checker.checkEntry(entry.toFeedEntry(next.head()), next.progress().resnapshotCount());
+        return true;
+    }
+
+    @Override
+    public Bytes readValue(Bytes key) {
+        return index.get(key);
+    }
+
+    @Override
+    public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
+        NavigableMap<Bytes, Bytes> range = new TreeMap<>();
+        index.subMap(start, end).entrySet().stream()
+                .limit(maxCount)
+                .forEach(entry -> range.put(entry.getKey(), entry.getValue()));
+        return range;
+    }
+
+    private List<BucketRow> evaluateRules(String collection, Bytes encoded) {
+        ModelDocument document = ModelDocument.decode(encoded);
+        if (document.isInvalid()) {
+            throw new DocumentRejectedException("The document is invalid.", new IllegalArgumentException());
+        }
+        return document.toRows(collection, ownerMask);
+    }
+
+    private void sendRequest(Stamp.CheckpointRequest request) {
+        if (!checker.isAnswered(request.nonce())) {
+            simulation.sendStamp(request);
+            simulation.loop.scheduleTask(Duration.ofSeconds(1), () -> sendRequest(request));
+        }
+    }
+}

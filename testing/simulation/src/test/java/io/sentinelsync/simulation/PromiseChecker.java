@@ -1,0 +1,268 @@
+package io.sentinelsync.simulation;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.sentinelsync.rules.BucketRow;
+import io.sentinelsync.simulation.ModelSource.Commit;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Checks what a stream's feed carries against the source's true history. It uses none of the replicator's logic. */
+final class PromiseChecker {
+    /** A broken promise. The message starts with the name of the promise or invariant. */
+    static final class Violation extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Violation(String message) {
+            super(message);
+        }
+    }
+
+    private record RowId(String bucket, String collection, String id) {
+        static RowId fromOperation(Operation operation) {
+            RowKey key = RowKey.decode(operation.rowKey());
+            return new RowId(operation.bucket(), key.table(), key.id());
+        }
+    }
+
+    /** A null {@code version} is a removal. */
+    private record RowChange(RowId row, String version) {}
+
+    private final ModelSource source;
+    private final int ownerMask;
+    private final Predicate<String> readsCollection;
+    private final Deque<Operation> unpublishedOperations = new ArrayDeque<>();
+    private final Map<RowId, Long> loggedVersions = new HashMap<>();
+    private final Map<RowId, String> publishedRows = new HashMap<>();
+
+    /** The sentinel writes that fit each checkpoint, oldest first. After damage, several can have the same counter. */
+    private final NavigableMap<Long, List<Commit>> checkpoints = new TreeMap<>();
+
+    private final Map<Long, Long> sequenceByRequest = new HashMap<>();
+    private final Set<Long> unansweredRequests = new HashSet<>();
+
+    /** Collections changed without events. No stream can be right about them until polling finds the change. */
+    private final Set<String> exemptCollections = new HashSet<>();
+
+    private StreamHead head = StreamHead.INITIAL;
+    private long resnapshotCount;
+
+    PromiseChecker(ModelSource source, int ownerMask, Predicate<String> readsCollection) {
+        this.readsCollection = readsCollection;
+        this.source = source;
+        this.ownerMask = ownerMask;
+    }
+
+    void recordRequest(long nonce) {
+        sequenceByRequest.put(nonce, source.getLastCommit().sequence);
+        unansweredRequests.add(nonce);
+    }
+
+    boolean isAnswered(long nonce) {
+        return !unansweredRequests.contains(nonce);
+    }
+
+    void exemptCollection(String collection) {
+        exemptCollections.add(collection);
+    }
+
+    /** Returns whether every request is answered and tablets have the source's current documents, with no exemption. */
+    boolean hasConverged() {
+        return unansweredRequests.isEmpty()
+                && head.state() == StreamState.STREAMING
+                && publishedRows.equals(computeRows(source.getLastCommit()));
+    }
+
+    /** Called long after the last write, when no collection is exempt from P2 any more. */
+    void checkFinalRows() {
+        var difference = Maps.difference(computeRows(source.getLastCommit()), publishedRows);
+        checkCondition(
+                !unansweredRequests.isEmpty() || head.state() != StreamState.STREAMING || difference.areEqual(),
+                () -> "P2: the source (left) and the final checkpoint (right) are " + difference);
+    }
+
+    void checkEntry(FeedEntry entry, long reportedResnapshotCount) {
+        StreamHead next = entry.head();
+
+        for (Operation operation : entry.operations()) {
+            long previousId = unpublishedOperations.isEmpty()
+                    ? head.checkpointId()
+                    : unpublishedOperations.getLast().opId();
+            checkCondition(
+                    operation.opId() > previousId,
+                    () -> "I5: opId=%d follows id=%d".formatted(operation.opId(), previousId));
+            unpublishedOperations.add(operation);
+            checkVersionOrder(operation);
+        }
+        checkCondition(head.state() != StreamState.RETIRED, () -> "P4: an entry follows the seal");
+        checkCondition(next.checkpointId() >= head.checkpointId(), () -> "P4: %s follows %s".formatted(next, head));
+        if (!head.hasIncompleteSnapshot() && next.hasIncompleteSnapshot()) {
+            resnapshotCount++;
+        }
+        checkCondition(
+                reportedResnapshotCount == resnapshotCount,
+                () -> "P5: resnapshotCount=%d is reported as %d".formatted(resnapshotCount, reportedResnapshotCount));
+        if (next.checkpointId() > head.checkpointId()) {
+            checkCondition(!next.hasIncompleteSnapshot(), () -> "I4: %s publishes during a snapshot".formatted(next));
+            checkCheckpoint(next.checkpointId());
+        }
+        head = next;
+        entry.requests().forEach(request -> checkAnswer(request.nonce(), request.checkpointId()));
+    }
+
+    void checkAnswer(long nonce, long checkpointId) {
+        Long writeSequence = sequenceByRequest.get(nonce);
+        if (writeSequence != null) {
+            Map.Entry<Long, List<Commit>> covering = checkpoints.ceilingEntry(checkpointId);
+            checkCondition(
+                    covering != null,
+                    () -> "P3: checkpointId=%d is an answer before the stream has reached it".formatted(checkpointId));
+            checkCondition(
+                    Iterables.getLast(covering.getValue()).sequence > writeSequence,
+                    () -> "P3: the answer checkpointId=%d precedes the write with sequence=%d"
+                            .formatted(checkpointId, writeSequence));
+            unansweredRequests.remove(nonce);
+        }
+    }
+
+    void checkCheckpointFollows(long sequence) {
+        checkCondition(
+                Iterables.getLast(checkpoints.lastEntry().getValue()).sequence > sequence,
+                () -> "I9: recovery is confirmed by a checkpoint from before sequence=" + sequence);
+    }
+
+    /** Also holds during snapshots, where writes may be merged. Only a restore from backup brings a version back. */
+    private void checkVersionOrder(Operation operation) {
+        RowId row = RowId.fromOperation(operation);
+        if (operation.kind() == Operation.Kind.PUT && !isExempt(row) && !source.wasRestored()) {
+            long version = Long.parseLong(operation.data().toUtf8());
+            Long previous = loggedVersions.put(row, version);
+            checkCondition(
+                    previous == null || version > previous,
+                    () -> "P1: version=%d of %s follows version=%d".formatted(version, row, previous));
+        }
+    }
+
+    private void checkCheckpoint(long checkpointId) {
+        List<RowChange> changes = publishOperations(checkpointId);
+        List<Commit> previousWrites = checkpoints.isEmpty()
+                ? List.of(new Commit())
+                : checkpoints.lastEntry().getValue();
+        String problem = "P4: checkpointId=%d is not a write of the sentinel after the previous checkpoint"
+                .formatted(checkpointId);
+        List<Commit> fittingWrites = new ArrayList<>();
+        for (Commit commit : source.findSentinelWrites(checkpointId >> 16)) {
+            for (Commit previous : previousWrites) {
+                if (commit.sequence > previous.sequence) {
+                    problem = findProblem(previous, commit, changes);
+                    if (problem == null) {
+                        fittingWrites.add(commit);
+                        break;
+                    }
+                }
+            }
+        }
+        if (fittingWrites.isEmpty()) {
+            throw new Violation(problem);
+        }
+        checkpoints.put(checkpointId, fittingWrites);
+    }
+
+    private String findProblem(Commit previous, Commit commit, List<RowChange> changes) {
+        if (!head.hasIncompleteSnapshot()) {
+            Deque<RowChange> expectedChanges = new ArrayDeque<>();
+            for (Commit write = commit; !write.equals(previous); write = write.parent) {
+                if (write.sequence < previous.sequence) {
+                    return "P5: the stream continued without a re-snapshot although its history was undone";
+                }
+                Lists.reverse(computeChanges(write)).forEach(expectedChanges::addFirst);
+            }
+            expectedChanges.removeIf(change -> isExempt(change.row()));
+            if (!changes.equals(List.copyOf(expectedChanges))) {
+                return "P1: the source made the changes %s, but the stream logged %s"
+                        .formatted(expectedChanges, changes);
+            }
+        }
+        var difference = Maps.difference(
+                Maps.filterKeys(computeRows(commit), row -> !isExempt(row)),
+                Maps.filterKeys(publishedRows, row -> !isExempt(row)));
+        return difference.areEqual() ? null : "P2: the source (left) and the checkpoint (right) are " + difference;
+    }
+
+    private List<RowChange> publishOperations(long checkpointId) {
+        List<RowChange> changes = new ArrayList<>();
+        while (!unpublishedOperations.isEmpty()
+                && unpublishedOperations.getFirst().opId() <= checkpointId) {
+            Operation operation = unpublishedOperations.removeFirst();
+            RowId row = RowId.fromOperation(operation);
+            String version =
+                    operation.kind() == Operation.Kind.PUT ? operation.data().toUtf8() : null;
+            publishedRows.compute(row, (unused, oldVersion) -> version);
+            if (!isExempt(row)) {
+                changes.add(new RowChange(row, version));
+            }
+        }
+        return changes;
+    }
+
+    private List<RowChange> computeChanges(Commit write) {
+        List<RowChange> changes = new ArrayList<>();
+        if (write.dataEvent instanceof ChangeEvent.DocumentChange event) {
+            int id = event.key().toBsonValue().asNumber().intValue();
+            Map<RowId, String> before =
+                    computeRows(event.collection(), write.parent.findDocument(event.collection(), id));
+            Map<RowId, String> after = computeRows(event.collection(), write.findDocument(event.collection(), id));
+            Sets.difference(before.keySet(), after.keySet()).forEach(row -> changes.add(new RowChange(row, null)));
+            after.forEach((row, version) -> changes.add(new RowChange(row, version)));
+        }
+        return changes;
+    }
+
+    private Map<RowId, String> computeRows(Commit commit) {
+        Map<RowId, String> rows = new HashMap<>();
+        commit.collections.forEach((name, stored) ->
+                stored.documents().values().forEach(document -> rows.putAll(computeRows(name, document))));
+        return rows;
+    }
+
+    private Map<RowId, String> computeRows(String collection, ModelDocument document) {
+        Map<RowId, String> rows = new LinkedHashMap<>();
+        if (document != null && readsCollection.test(collection)) {
+            for (BucketRow row : document.toRows(collection, ownerMask)) {
+                rows.put(
+                        new RowId(row.bucket(), collection, row.id()),
+                        row.data().toUtf8());
+            }
+        }
+        return rows;
+    }
+
+    private boolean isExempt(RowId row) {
+        return exemptCollections.contains(row.collection());
+    }
+
+    private static void checkCondition(boolean condition, Supplier<String> message) {
+        if (!condition) {
+            throw new Violation(message.get());
+        }
+    }
+}

@@ -1,0 +1,282 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.replicator.scan.WorkerLimits;
+import io.sentinelsync.source.RawBson;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/** Random writes, checkpoint requests and overlapping faults, followed by a phase without faults that must converge. */
+final class RandomScenario {
+    private static final List<String> COLLECTIONS = List.of("orders", "orders_2", "parts");
+    private static final int DOCUMENTS_PER_COLLECTION = 10;
+    private static final Duration FAULT_PHASE = Duration.ofSeconds(8);
+    private static final Duration MAX_RECOVERY_TIME = Duration.ofSeconds(45);
+    private static final int SEEDS_PER_IDLE_RUN = 250;
+    private static final int SEEDS_PER_IDLE_RUN_WITH_SPOOLS = 1000;
+
+    private final long seed;
+    private final Simulation simulation;
+    private final EventLoop loop;
+    private final ModelSource source;
+
+    /** Without such faults, any re-snapshot is a violation. */
+    private final boolean losesHistory;
+
+    private boolean isActive = true;
+
+    RandomScenario(long seed, Defect defect, boolean hasSpools) {
+        this.seed = seed;
+        simulation = new Simulation(seed, defect);
+        loop = simulation.loop;
+        source = simulation.source;
+        losesHistory = loop.drawChance(0.6);
+        if (hasSpools) {
+            simulation.segmentBytes = 100L << loop.getRandom().nextInt(6);
+            simulation.startSpools();
+        }
+    }
+
+    Simulation runScenario() {
+        RandomGenerator random = loop.getRandom();
+        simulation.limits = new ResourceLimits(200L << random.nextInt(8), 4000L << random.nextInt(4), 512);
+        simulation.workerLimits = new WorkerLimits(
+                4000L << random.nextInt(4), 1 + random.nextInt(4), loop.drawElement(List.of(0L, 0L, 10_000L)));
+        // Some clusters stay at feature level 1, and some leave it during the run.
+        simulation.sharesScans = loop.drawChance(0.8);
+        loop.scheduleTask(loop.drawDuration(20_000), () -> simulation.sharesScans = true);
+        simulation.messageFaultProbability = loop.drawElement(List.of(0.0, 0.01, 0.05));
+        source.maxRedeliveredEvents = loop.drawElement(List.of(0, 3, 30));
+        source.maxReadLagCommits = loop.drawElement(List.of(0, 5, 100));
+        source.splitLossProbability = loop.drawElement(List.of(0.0, 0.5));
+        source.rangeDocumentCount = loop.drawElement(List.of(5, 5000));
+        source.paddingBytes = loop.drawElement(List.of(0, 0, 0, 2000));
+        // The last collection does not exist until a stream is running.
+        for (int count = random.nextInt(40); count > 0; count--) {
+            writeRandomDocument(COLLECTIONS.subList(0, 2));
+        }
+        simulation.addStream(ModelDocument.ALL_OWNERS);
+        if (loop.drawChance(0.5)) {
+            loop.scheduleTask(loop.drawDuration(loop.drawChance(0.5) ? 200 : 4000), () -> simulation.addStream(1));
+        }
+        repeatWhileActive(loop.drawElement(List.of(20, 100, 1000)), () -> writeRandomDocument(COLLECTIONS));
+        repeatWhileActive(400, this::editDocument);
+        repeatWhileActive(2500, this::injectRecoverableFault);
+        repeatWhileActive(loop.drawElement(List.of(500, 5000)), this::injectWorkerFault);
+        if (!simulation.spools.isEmpty()) {
+            repeatWhileActive(loop.drawElement(List.of(500, 2500)), this::injectSpoolFault);
+        }
+        if (losesHistory) {
+            repeatWhileActive(5000, this::injectHistoryLoss);
+        }
+        loop.runFor(FAULT_PHASE);
+        stopFaultsAndConverge();
+        if (seed % (simulation.spools.isEmpty() ? SEEDS_PER_IDLE_RUN : SEEDS_PER_IDLE_RUN_WITH_SPOOLS) == 0) {
+            runIdleHours();
+        }
+        return simulation;
+    }
+
+    private void stopFaultsAndConverge() {
+        isActive = false;
+        simulation.messageFaultProbability = 0;
+        long stoppedAtNanos = loop.getNanos();
+        simulation.awaitConvergence();
+        assertThat(Duration.ofNanos(loop.getNanos() - stoppedAtNanos))
+                .as("recovery time")
+                .isLessThan(MAX_RECOVERY_TIME);
+        if (!losesHistory) {
+            assertThat(countResnapshots()).as("re-snapshots without a cause").isZero();
+        }
+    }
+
+    private void runIdleHours() {
+        loop.runFor(MAX_RECOVERY_TIME);
+        long resnapshotCount = countResnapshots();
+        loop.runFor(Duration.ofHours(3));
+        simulation.streams.forEach(this::crashLeader);
+        writeRandomDocument(COLLECTIONS);
+        simulation.awaitConvergence();
+        assertThat(countResnapshots()).as("re-snapshots after three idle hours").isEqualTo(resnapshotCount);
+    }
+
+    private long countResnapshots() {
+        return simulation.streams.stream()
+                .mapToLong(stream -> stream.getProgress().resnapshotCount())
+                .sum();
+    }
+
+    private void repeatWhileActive(long maxIntervalMillis, Runnable action) {
+        loop.scheduleTask(loop.drawDuration(maxIntervalMillis), () -> {
+            if (isActive) {
+                action.run();
+                repeatWhileActive(maxIntervalMillis, action);
+            }
+        });
+    }
+
+    private void writeRandomDocument(List<String> collections) {
+        String collection = loop.drawElement(collections);
+        int id = loop.getRandom().nextInt(DOCUMENTS_PER_COLLECTION);
+        if (loop.drawChance(0.2)) {
+            source.deleteDocument(collection, id);
+        } else {
+            source.putDocument(
+                    collection, id, loop.getRandom().nextInt(ModelDocument.ALL_OWNERS + 1), loop.drawChance(0.03));
+        }
+    }
+
+    private void editDocument() {
+        writeRandomDocument(COLLECTIONS);
+        loop.drawElement(simulation.streams).requestCheckpoint();
+    }
+
+    private void injectRecoverableFault() {
+        ModelStream stream = loop.drawElement(simulation.streams);
+        List<Runnable> faults = List.of(
+                () -> crashLeader(stream),
+                () -> stream.getLeader().pauseLeader(loop.drawDuration(2000)),
+                () -> deposePausedLeader(stream),
+                () -> suspendStream(stream.getLeader()),
+                source::closeCursors,
+                this::failOverSource);
+        loop.drawElement(faults).run();
+    }
+
+    private void injectWorkerFault() {
+        ModelWorker worker = loop.drawElement(simulation.workers);
+        if (loop.drawChance(0.5)) {
+            worker.pauseWorker(loop.drawDuration(2000));
+        } else {
+            worker.crashWorker();
+            loop.scheduleTask(loop.drawDuration(loop.drawChance(0.5) ? 5 : 3000), worker::startWorker);
+        }
+    }
+
+    /** The source still has every event, so none of these faults may cause a re-snapshot. */
+    private void injectSpoolFault() {
+        ModelSpool spool = loop.drawElement(simulation.spools);
+        List<Runnable> faults = List.of(
+                () -> restartSpool(spool, () -> {}),
+                () -> restartSpool(spool, spool.disk::losePower),
+                () -> restartSpool(spool, spool.disk::eraseFiles),
+                () -> simulation.spools.forEach(each -> restartSpool(each, each.disk::losePower)),
+                () -> spool.pauseSpool(loop.drawDuration(2000)),
+                () -> spool.disk.damageFiles(0.5),
+                () -> applyTemporarily(isFaulty -> spool.disk.failsWrites = isFaulty),
+                () -> applyTemporarily(isFaulty -> spool.maxBytes = isFaulty ? 200 : Long.MAX_VALUE),
+                () -> applyTemporarily(isFaulty -> spool.refusesReads = isFaulty),
+                () -> applyTemporarily(isFaulty -> spool.disk.failsReads = isFaulty),
+                () -> applyTemporarily(isFaulty -> spool.setLag(isFaulty ? loop.drawDuration(3000) : Duration.ZERO)),
+                () -> applyTemporarily(isFaulty -> {
+                    spool.isCutOffFromSource = isFaulty;
+                    Optional.ofNullable(spool.getCursor()).ifPresent(ModelSource.Cursor::closeCursor);
+                }));
+        loop.drawElement(faults).run();
+    }
+
+    private void restartSpool(ModelSpool spool, Runnable diskFault) {
+        spool.crashSpool();
+        diskFault.run();
+        loop.scheduleTask(loop.drawDuration(loop.drawChance(0.5) ? 5 : 3000), spool::startSpool);
+    }
+
+    private void applyTemporarily(Consumer<Boolean> fault) {
+        fault.accept(true);
+        loop.scheduleTask(loop.drawDuration(3000), () -> fault.accept(false));
+    }
+
+    private void injectHistoryLoss() {
+        ModelLeader leader = loop.drawElement(simulation.streams).getLeader();
+        String collection = loop.drawElement(COLLECTIONS);
+        List<Runnable> faults = List.of(
+                source::invalidateTokens,
+                this::skipOnResume,
+                () -> skipInOpenCursor(leader),
+                this::skipInReaderCursor,
+                source::deleteSentinel,
+                () -> source.rewriteSentinel(source.getLastCommit()),
+                () -> source.rewriteSentinel(source.drawRecentCommit(30)),
+                this::reinsertSentinel,
+                () -> source.writeSentinel(RawBson.encodeDocument(new BsonDocument("counter", new BsonString("text")))),
+                () -> source.overwriteCounter(counter -> counter / 2, true),
+                () -> source.overwriteCounter(counter -> counter - 2, false),
+                () -> source.overwriteCounter(counter -> 1L << 40, true),
+                this::restoreBackup,
+                () -> source.moveCollection(collection, null, true),
+                () -> source.moveCollection(collection, loop.drawElement(List.of("parts", "renamed")), true),
+                () -> source.putWithoutPostImage(
+                        collection, loop.getRandom().nextInt(DOCUMENTS_PER_COLLECTION), ModelDocument.ALL_OWNERS),
+                source::invalidateStreams,
+                () -> simulation.moveCollectionSilently(collection, null),
+                () -> simulation.truncateCollection(collection),
+                () -> simulation.moveCollectionSilently(collection, loop.drawElement(List.of("parts", "renamed"))),
+                () -> leader.runOnLeader(nowNanos -> leader.protocol.requestResnapshot(() -> {}, nowNanos)));
+        loop.drawElement(faults).run();
+    }
+
+    private void reinsertSentinel() {
+        ModelSource.Commit original = source.getLastCommit();
+        source.deleteSentinel();
+        writeRandomDocument(COLLECTIONS);
+        source.rewriteSentinel(original);
+    }
+
+    private void crashLeader(ModelStream stream) {
+        stream.getLeader().crashLeader();
+        loop.scheduleTask(loop.drawDuration(loop.drawChance(0.5) ? 5 : 1000), stream::electLeader);
+    }
+
+    private void deposePausedLeader(ModelStream stream) {
+        stream.getLeader().pauseLeader(loop.drawDuration(2000));
+        loop.scheduleTask(loop.drawDuration(1000), stream::electLeader);
+    }
+
+    private void suspendStream(ModelLeader leader) {
+        leader.protocol.setSuspension(Reason.of(ReplicatorError.DISK_QUOTA_EXCEEDED, "The disk quota is exceeded."));
+        loop.scheduleTask(loop.drawDuration(1000), () -> leader.protocol.setSuspension(null));
+    }
+
+    private void failOverSource() {
+        source.outageCount++;
+        source.closeCursors();
+        loop.scheduleTask(loop.drawDuration(2000), () -> source.outageCount--);
+    }
+
+    private void skipOnResume() {
+        source.skipsOnResume = true;
+        source.closeCursors();
+        loop.scheduleTask(loop.drawDuration(1000), () -> source.skipsOnResume = false);
+    }
+
+    private void skipInOpenCursor(ModelLeader leader) {
+        leader.pauseLeader(Duration.ofSeconds(1));
+        loop.scheduleTask(loop.drawDuration(1000), leader::skipEvents);
+    }
+
+    private void skipInReaderCursor() {
+        if (!simulation.spools.isEmpty()) {
+            ModelSpool spool = loop.drawElement(simulation.spools);
+            spool.pauseSpool(Duration.ofSeconds(1));
+            loop.scheduleTask(
+                    loop.drawDuration(1000),
+                    () -> Optional.ofNullable(spool.getCursor()).ifPresent(ModelSource.Cursor::skipEvents));
+        }
+    }
+
+    private void restoreBackup() {
+        if (loop.drawChance(0.7)) {
+            simulation.writers.forEach(ModelSentinelWriter::restartWriter);
+        }
+        source.restoreBackup(source.drawRecentCommit(loop.drawElement(List.of(3, 30, 300))));
+    }
+}

@@ -1,0 +1,93 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.collect.ImmutableMap;
+import io.sentinelsync.stream.StreamHead;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reproduce a failure with {@code -Dsimulation.firstSeed=SEED -Dsimulation.seedCount=1}. */
+class RandomSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000);
+    private static final int SEEDS_PER_DEFECT = 200;
+
+    private static final Map<Defect, String> VIOLATED_PROMISES = ImmutableMap.<Defect, String>builder()
+            .put(Defect.REQUEST_JOINS_BUMP_IN_FLIGHT, "P3: the answer .* precedes the write .*")
+            .put(Defect.ANSWER_ON_ACKNOWLEDGEMENT, "P3: .* before the stream has reached it")
+            .put(Defect.TOKEN_SAVED_BEFORE_EVENTS, "P[12]: .*")
+            .put(Defect.EVENT_APPLIED_TWICE, "P1: .*")
+            .put(Defect.MISSING_REMOVE, "P[12]: .*")
+            .put(Defect.SCOPE_NAMES_OTHER_COLLECTION, "P2: .*")
+            .put(Defect.COMPARISON_IGNORES_HASHES, "P2: .*")
+            .put(Defect.WORKER_HIDES_STALE_READ, "P[12]: .*")
+            .put(Defect.WORKER_USES_RULES_OF_FIRST_STREAM, "P[12]: .*")
+            .put(Defect.SPOOL_OMITS_EVENT, "P[12]: .*")
+            .put(Defect.SPOOL_CLAIMS_WIDER_COVERAGE, "P[12]: .*")
+            .put(Defect.CHANGEOVER_IS_NOT_VERIFIED, "P1: .*")
+            .buildOrThrow();
+
+    private record Failure(long seed, Throwable cause) {}
+
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesUnderRandomFaults(boolean hasSpools) {
+        List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> runSeed(seed, Defect.NONE, hasSpools))
+                .flatMap(Optional::stream)
+                .toList();
+
+        if (!failures.isEmpty()) {
+            List<Long> seeds = failures.stream().map(Failure::seed).limit(20).toList();
+            throw new AssertionError(
+                    "%d seeds failed, among them %s. Reproduce with -Dsimulation.firstSeed=%d -Dsimulation.seedCount=1."
+                            .formatted(failures.size(), seeds, seeds.get(0)),
+                    failures.get(0).cause());
+        }
+    }
+
+    /** Random faults rarely undo a chunk's read, so the scenario tests have the defects that need that. */
+    @ParameterizedTest
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"NONE", "REOPEN_IS_NOT_REPORTED", "WORKER_REUSES_EARLIER_READ"})
+    void findsIntroducedDefect(Defect defect) {
+        Optional<Failure> failure = LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
+                .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools()))
+                .flatMap(Optional::stream)
+                .findFirst();
+
+        assertThat(failure).isPresent();
+        assertThat(failure.orElseThrow().cause())
+                .isInstanceOf(PromiseChecker.Violation.class)
+                .hasMessageMatching(VIOLATED_PROMISES.get(defect));
+    }
+
+    @Test
+    void producesSameLogForSameSeed() {
+        assertThat(computeFinalHead(7)).isEqualTo(computeFinalHead(7)).isNotEqualTo(computeFinalHead(8));
+    }
+
+    private static StreamHead computeFinalHead(long seed) {
+        return new RandomScenario(seed, Defect.NONE, true)
+                .runScenario()
+                .streams
+                .get(0)
+                .getState()
+                .head();
+    }
+
+    private static Optional<Failure> runSeed(long seed, Defect defect, boolean hasSpools) {
+        return Optional.ofNullable(catchThrowable(new RandomScenario(seed, defect, hasSpools)::runScenario))
+                .map(cause -> new Failure(seed, cause));
+    }
+}

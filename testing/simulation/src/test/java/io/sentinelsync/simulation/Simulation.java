@@ -1,0 +1,152 @@
+package io.sentinelsync.simulation;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.StreamFilter;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.replicator.scan.WorkerLimits;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.CollectionFilter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** The streams of one rule set and two sentinel writers, on a model source, in virtual time. */
+final class Simulation {
+    static final String RULE_SET = "default";
+    static final ReplicatorSettings SETTINGS = ReplicatorSettings.createDefault(Path.of("unused"), "database");
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(30);
+
+    final EventLoop loop;
+    final ModelSource source;
+    final ModelMetadata metadata;
+    final List<ModelSentinelWriter> writers = new ArrayList<>();
+    final List<ModelStream> streams = new ArrayList<>();
+
+    final List<ModelSpool> spools = new ArrayList<>();
+    final List<ModelWorker> workers = new ArrayList<>();
+
+    /** Small enough that a run fills many segments. */
+    long segmentBytes = 1000;
+
+    /** The size of a leader's fetches, or 0 for small random ones. */
+    long fetchBytes;
+
+    /** Small enough that a snapshot takes many chunks and entries. */
+    ResourceLimits limits = new ResourceLimits(1000, 4000, 512);
+
+    WorkerLimits workerLimits = new WorkerLimits(4000, 2, 0);
+
+    /** Whether the cluster is at feature level 2. */
+    boolean sharesScans = true;
+
+    Duration chunkDelay = Duration.ZERO;
+    double messageFaultProbability;
+    long floorCheckpointId;
+    Defect defect;
+
+    Simulation(long seed, Defect defect) {
+        this.defect = defect;
+        loop = new EventLoop(seed);
+        source = new ModelSource(loop);
+        metadata = new ModelMetadata(loop);
+        writers.add(new ModelSentinelWriter(this));
+        writers.add(new ModelSentinelWriter(this));
+    }
+
+    /** Until this is called, every stream reads the source itself. */
+    void startSpools() {
+        for (String name : List.of("first", "second", "third")) {
+            spools.add(new ModelSpool(this, new NodeId(name)));
+        }
+        spools.forEach(ModelSpool::startSpool);
+    }
+
+    Map<StreamId, StreamFilter> listStreamFilters() {
+        return ImmutableMap.copyOf(
+                Maps.transformValues(Maps.uniqueIndex(streams, stream -> stream.id), ModelStream::getFilter));
+    }
+
+    ModelStream addStream(int ownerMask) {
+        return addStream(ownerMask, ModelSource.ALL_COLLECTIONS);
+    }
+
+    ModelStream addStream(int ownerMask, CollectionFilter collections) {
+        while (workers.size() < 2) {
+            workers.add(new ModelWorker(this, new NodeId("worker" + workers.size())));
+        }
+        var stream = new ModelStream(this, ownerMask, collections);
+        streams.add(stream);
+        spools.forEach(ModelSpool::sendMetadata);
+        stream.electLeader();
+        return stream;
+    }
+
+    /** Returns the worker that leaders treat as that of their own node. It crashes independently of them. */
+    ModelWorker getWorkerOfLeaders() {
+        return workers.get(0);
+    }
+
+    boolean drawMessageFault() {
+        return loop.drawChance(messageFaultProbability);
+    }
+
+    /** A faulty message is lost, or reaches the second writer, which then bumps at the same time as the first. */
+    void sendStamp(Stamp stamp) {
+        if (!drawMessageFault()) {
+            ModelSentinelWriter writer = writers.get(drawMessageFault() ? 1 : 0);
+            loop.sendMessage(() -> writer.submitStamp(stamp));
+        }
+    }
+
+    /** Renames {@code collection} over {@code target}, or drops it if {@code target} is null, with no event. */
+    void moveCollectionSilently(String collection, String target) {
+        source.moveCollection(collection, target, false);
+        for (ModelStream stream : streams) {
+            stream.checker.exemptCollection(collection);
+            stream.checker.exemptCollection(target);
+        }
+    }
+
+    void truncateCollection(String collection) {
+        source.truncateCollection(collection);
+        streams.forEach(stream -> stream.checker.exemptCollection(collection));
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        if (!loop.runUntil(condition, TIMEOUT)) {
+            throw new PromiseChecker.Violation("Liveness: " + describeStreams());
+        }
+    }
+
+    /** Runs until every stream has answered every request, a new one included, and equals the source. */
+    void awaitConvergence() {
+        streams.forEach(ModelStream::requestCheckpoint);
+        long deadlineNanos = loop.getNanos() + TIMEOUT.toNanos();
+        while (!streams.stream().allMatch(stream -> stream.checker.hasConverged())) {
+            if (loop.getNanos() > deadlineNanos) {
+                streams.forEach(stream -> stream.checker.checkFinalRows());
+                throw new PromiseChecker.Violation("Liveness: " + describeStreams());
+            }
+            loop.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    private String describeStreams() {
+        return streams.stream()
+                .map(stream -> "%s %s %s"
+                        .formatted(
+                                stream.getProgress(),
+                                stream.getLeader().protocol.getHealth(loop.getNanos()),
+                                stream.getScanPlan()))
+                .collect(Collectors.joining("\n"));
+    }
+}

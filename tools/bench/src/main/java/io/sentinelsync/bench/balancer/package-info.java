@@ -1,0 +1,2 @@
+/** Runs HAProxy with the shipped configuration. */
+package io.sentinelsync.bench.balancer;

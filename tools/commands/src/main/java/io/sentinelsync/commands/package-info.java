@@ -1,0 +1,2 @@
+/** The commands that the tools archive adds. */
+package io.sentinelsync.commands;

@@ -1,0 +1,2 @@
+/** Starts clusters of real processes on one machine, and talks to running ones. */
+package io.sentinelsync.localcluster;
