@@ -53,7 +53,14 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         otherServer = MongoServer.startReplicaSet(directory.resolve("other-source"));
         server.createCollection(DATABASE, "notes");
         clusterDirectory = directory.resolve("cluster");
-        return new LocalClusterSettings(clusterDirectory).setSourceUri(server.getUri());
+        // The founders reach one source by two host names, as they would through proxies of their own.
+        return new LocalClusterSettings(clusterDirectory)
+                .setSourceUri(server.getUri())
+                .addConfigEditor((index, config) -> {
+                    if (index == 0) {
+                        config.withObjectProperty("source").put("uri", getAliasUri());
+                    }
+                });
     }
 
     @BeforeAll
@@ -79,6 +86,13 @@ class DatabaseIdentityIT extends FaultClusterFixture {
     @Order(1)
     void refusesOneNodeWithEmptyDatabaseOrCopy() throws IOException {
         NodeId node = listNodes().get(0);
+        // The record replaces the node's first host name, so a later test must verify that name again.
+        sources.restartNodes(List.of(node), server.getUri(), DATABASE);
+        await().atMost(TIMEOUT)
+                .until(() -> !cluster.getAdmin()
+                        .sendRequest("GET", "/admin/metadata", null)
+                        .toString()
+                        .contains("localhost"));
         MongoDatabase copy = otherServer.getClient().getDatabase(DATABASE);
         copyDatabase(database, copy);
         List<Document> copiedSentinels = readSentinels(copy);
@@ -131,7 +145,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
     @Test
     @Order(3)
     void acceptsOtherHostNameOfSameDatabaseAndReportsWrongPassword() throws IOException {
-        sources.restartNodes(listNodes().subList(0, 1), server.getUri().replace("127.0.0.1", "localhost"), DATABASE);
+        sources.restartNodes(listNodes().subList(0, 1), getAliasUri(), DATABASE);
         cluster.waitUntilServing(TIMEOUT);
 
         // The third spool only copies, so nothing else on its node reads the source.
@@ -214,6 +228,10 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         }
         assertThat(Iterables.getLast(tablet.getCheckpoints()).rows()).isEqualTo(expected.rows());
         return stream;
+    }
+
+    private String getAliasUri() {
+        return server.getUri().replace("127.0.0.1", "localhost");
     }
 
     private void confirmEditOnEveryNode() {
