@@ -54,10 +54,10 @@ groups:
     labels: {severity: warning}
     annotations: {summary: Fewer than two spools receive events from the source}
   - alert: SpoolUnavailable
-    expr: max by (code, node) (sentinelsync_server_condition{code=~"SPOOL_UNREACHABLE|SPOOL_FAILING"}) > 0
+    expr: max by (code, node) (sentinelsync_server_condition{code=~"SPOOL_UNREACHABLE|SPOOL_FAILING|READER_LAGGING|SPOOL_SINGLE_COPY"}) > 0
     for: 5m
     labels: {severity: warning}
-    annotations: {summary: A spool does not answer or has failed}
+    annotations: {summary: "A spool does not answer, has failed, lags or holds the only copy of some events"}
   - alert: StreamLagging
     expr: max by (rule_set, stream) (sentinelsync_replicator_lag_seconds) > 2
     for: 30s

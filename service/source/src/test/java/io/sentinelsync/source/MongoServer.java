@@ -160,19 +160,13 @@ public final class MongoServer implements AutoCloseable {
                 .size();
     }
 
-    /** Returns the IDs of those scans' cursors that were opened with {@code comment}. */
-    public List<Long> listScanningCursors(String database, String comment, int minYieldCount) {
+    /** Counts those of {@link #countRunningScans} whose cursors were opened with {@code comment}. */
+    public int countRunningScans(String database, String comment, int minYieldCount) {
         return runAdminCommand(
                         "{currentOp: 1, op: 'getmore', ns: {$regex: '^%s[.]'}, 'cursor.originatingCommand.comment': '%s', numYields: {$gte: %d}}"
                                 .formatted(database, comment, minYieldCount))
                 .getArray("inprog")
-                .stream()
-                .map(operation -> operation
-                        .asDocument()
-                        .getDocument("command")
-                        .getInt64("getMore")
-                        .getValue())
-                .toList();
+                .size();
     }
 
     /** Kills the process, starts it on the same data and port, and returns when it accepts writes. */

@@ -28,6 +28,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The replicator of one test node and the services that it needs, with a source connection that can be cut. */
 final class ReplicatorNode implements AutoCloseable {
@@ -44,6 +45,9 @@ final class ReplicatorNode implements AutoCloseable {
     final FeedClient feeds;
     volatile boolean isSourceReachable = true;
 
+    /** How often this node has opened a cursor as one of the first two spools. A stand-in's cursors do not count. */
+    final AtomicInteger readerOpenCount = new AtomicInteger();
+
     /** Models a leader that stops between the commit of an entry and the recording of its event. */
     volatile boolean discardsEvents;
 
@@ -59,6 +63,9 @@ final class ReplicatorNode implements AutoCloseable {
                 throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has cut the connection.");
             }
             try {
+                if (method.getName().equals("openSharedCursor") && (int) arguments[1] < 2) {
+                    readerOpenCount.incrementAndGet();
+                }
                 Object result = method.invoke(source, arguments);
                 return result instanceof ChangeCursor cursor ? new InterruptibleCursor(cursor) : result;
             } catch (InvocationTargetException e) {

@@ -47,6 +47,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -195,19 +196,17 @@ class ReplicatorServiceIT {
 
             // The scan that outlasts the read timeout (2 s) must also outlast the timeouts of a silent cursor (8 s).
             String readerId = SourceReader.READER_ID.toString();
-            List<Long> cursorIds = await().atMost(TestCluster.TIMEOUT)
-                    .until(() -> mongo.listScanningCursors(database, readerId, 100), ids -> ids.size() >= readerCount);
+            waitUntil(() -> mongo.countRunningScans(database, readerId, 100)
+                    >= Math.max(readerCount, mongo.countRunningScans(database, readerId, 0)));
+            IntSupplier countOpens = () -> nodes.values().stream()
+                    .mapToInt(node -> node.readerOpenCount.get())
+                    .sum();
+            int openCount = countOpens.getAsInt();
             await().atMost(TestCluster.TIMEOUT)
                     .failFast(
-                            "A reader's cursor that was advancing has been closed.",
-                            () -> mongo.listScanningCursors(database, readerId, 100).stream()
-                                            .filter(cursorIds::contains)
-                                            .count()
-                                    < readerCount)
-                    .until(() -> mongo.listScanningCursors(database, readerId, 400).stream()
-                                    .filter(cursorIds::contains)
-                                    .count()
-                            >= readerCount);
+                            "A reader has reopened a cursor that was advancing.",
+                            () -> countOpens.getAsInt() > openCount)
+                    .until(() -> mongo.countRunningScans(database, readerId, 400) >= readerCount);
             assertThat(mongo.countRunningScans(database, 0)).isBetween(readerCount, maxCursorCount);
         } finally {
             mongo.setOplogScanSlow(false);
