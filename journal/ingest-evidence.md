@@ -15,12 +15,12 @@ skipped everything between them. `ForeignSentinelWriteTest` failed 105 of 160 ca
 |---|---|
 | Mark the break in the reader that sees both events | Not enough: a reader that opens between the two sees only the second |
 | Let the stream compare tokens | Tokens of one event differ between cursors on the simulator |
-| Start a segment only at the resume point's event, or after one successor | Excludes a single repeated identity. With read-time images, 4 of 3,000 runs with spools still applied an event twice |
+| Start a segment only at the resume point's event, or after one successor | Excludes a single repeated identity. With read-time images, 4 of 3,000 runs with spools still violated P1 |
 | The same, after eight successors | Chosen: 0 of 3,000. A reader that opens at the present loses eight bumps, which it requests at once |
 
 With read-time images, several events in a row can each carry the next bump's counter, which looks like a valid chain. No reader can prove that a chain is
 not shifted while bumps continue, so eight successors make this improbable, not impossible. A stream's own cursor has the same exposure when it starts at the present.
-Before the change, 4 of 300 runs with spools failed and none without. The violations that were examined were repeated events; the review's early answers themselves were not reproduced.
+Before the change, 4 of 300 runs with spools failed and none without. The one violation that was examined was an event applied twice; the review's early answers themselves were not reproduced.
 
 Files of 0.2.0 do not say whether a segment's first event is a rollover or a repetition. A new header therefore ends with a flag, which 0.2.0 ignores, so it needs
 no feature level. A file without it is entered at its first event only if another file has the same record, token included. That holds for every rollover.
