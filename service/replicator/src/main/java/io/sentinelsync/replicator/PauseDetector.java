@@ -12,23 +12,26 @@ public final class PauseDetector {
     /** Covers a failure detector's round, storage's progress reports and the step-down of a deposed leader. */
     private static final long SETTLE_NANOS = SECONDS.toNanos(2);
 
+    private static final int MAX_CONSECUTIVE_PAUSE_COUNT = 4;
+
     private long lastRunNanos;
     private long resumedAtNanos;
-    private boolean isSettling;
+    private int pauseCount;
 
     public PauseDetector(long nowNanos) {
         lastRunNanos = nowNanos;
     }
 
-    /** A further pause does not extend the wait, so a task that is always late still sees a real stall. */
+    /** Only a limited number of pauses in a row extend the wait, so a task that is always late still sees a real stall. */
     public boolean checkViewStale(long nowNanos) {
-        if (isSettling) {
-            isSettling = nowNanos - resumedAtNanos < SETTLE_NANOS;
-        } else if (nowNanos - lastRunNanos >= MIN_PAUSE_NANOS) {
-            isSettling = true;
+        if (nowNanos - lastRunNanos >= MIN_PAUSE_NANOS) {
+            pauseCount++;
             resumedAtNanos = nowNanos;
         }
+        if (pauseCount > MAX_CONSECUTIVE_PAUSE_COUNT || nowNanos - resumedAtNanos >= SETTLE_NANOS) {
+            pauseCount = 0;
+        }
         lastRunNanos = nowNanos;
-        return isSettling;
+        return pauseCount > 0;
     }
 }

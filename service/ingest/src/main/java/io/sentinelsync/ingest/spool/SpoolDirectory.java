@@ -2,6 +2,7 @@ package io.sentinelsync.ingest.spool;
 
 import com.google.common.io.MoreFiles;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.DurableFiles;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -67,6 +68,12 @@ public final class SpoolDirectory implements SpoolDisk {
 
     @Override
     public void writeEnd(long segmentId, long offset, Bytes data) {
+        // The size limit evicts only closed segments, and only periodically, so it does not protect the reserve.
+        if (getFreeBytes() < DiskBudget.computeReserveBytes(getTotalBytes()) / 2) {
+            throw new UncheckedIOException(
+                    "Only the reserve of the disk is free in directory=" + directory,
+                    new IOException("freeBytes=" + getFreeBytes()));
+        }
         runOperation(() -> {
             try (var file = new RandomAccessFile(getFile(segmentId).toFile(), "rw")) {
                 if (file.length() != offset) {
