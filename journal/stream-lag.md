@@ -23,4 +23,4 @@ error below an eighth over a day.
 
 A leader that resumed after 5 s saw storage's reports from before the pause, and recorded `STORAGE_LAGGING` with a lag of 5,052 ms. Its other timeouts are as stale then. So for 2 s after a
 gap in its own timer it records no stall event. `StreamLagIT` failed in both ways before the change. My first version did not extend the 2 s for a second
-pause within them, and the test failed once for that reason.
+pause within them, and the test failed once for that reason. It failed again when a new leader was elected right after the pause, so each term now starts with those 2 s.

@@ -18,7 +18,10 @@ public final class PauseDetector {
     private long resumedAtNanos;
     private int pauseCount;
 
+    /** Starts as if after a pause, because a pause of the whole cluster often ends with an election. */
     public PauseDetector(long nowNanos) {
+        resumedAtNanos = nowNanos;
+        pauseCount = 1;
         lastRunNanos = nowNanos;
     }
 

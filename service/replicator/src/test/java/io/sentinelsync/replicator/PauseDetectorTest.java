@@ -11,8 +11,8 @@ class PauseDetectorTest {
 
     @Test
     void distrustsViewForTwoSecondsAfterPauseAndNeverWithoutInterruption() {
-        assertThat(LongStream.of(250, 9000, 9900, 10_800, 11_000, 15_000, 20_000, 25_000, 30_000, 35_000)
+        assertThat(LongStream.of(900, 1800, 2000, 9000, 9900, 10_800, 11_000, 15_000, 20_000, 25_000, 30_000, 35_000)
                         .mapToObj(millis -> detector.checkViewStale(MILLISECONDS.toNanos(millis))))
-                .containsExactly(false, true, true, true, false, true, true, true, true, false);
+                .containsExactly(true, true, false, true, true, true, false, true, true, true, true, false);
     }
 }
