@@ -12,6 +12,7 @@ import java.util.function.Predicate;
  * @param leavingMembers the members that drop themselves once the others have copied what the streams need
  */
 public record SpoolPlacement(List<Member> members, List<NodeId> leavingMembers) implements GroupPlacement {
+    public static final int READER_COUNT = 2;
     public static final MetadataKey<SpoolPlacement> KEY = new MetadataKey<>("spool-placement", SpoolPlacement.class);
 
     public static final SpoolPlacement EMPTY = new SpoolPlacement(List.of(), List.of());
@@ -19,6 +20,11 @@ public record SpoolPlacement(List<Member> members, List<NodeId> leavingMembers) 
     public SpoolPlacement {
         members = List.copyOf(members);
         leavingMembers = List.copyOf(leavingMembers);
+    }
+
+    /** Returns the spools that read the source while all are live. */
+    public List<NodeId> listReaders() {
+        return listTargetVoters().stream().limit(READER_COUNT).map(Member::id).toList();
     }
 
     public static SpoolPlacement readFrom(MetadataSnapshot metadata) {

@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Spreads preferred leaders evenly over the nodes and then over the zones, moving as few as possible. No I/O. */
 final class LeaderPlanner {
+    /** A reader counts as this many leaders, so its node leads a stream only if the other candidates lead two each. */
+    private static final int READER_LOAD = 2;
+
     private final Map<StreamId, List<NodeId>> candidates = new TreeMap<>();
     private final Map<StreamId, NodeId> leaders = new TreeMap<>();
 
     private final Function<NodeId, String> zoneOfNode;
+    private final List<NodeId> readers;
 
-    LeaderPlanner(Function<NodeId, String> zoneOfNode) {
+    LeaderPlanner(Function<NodeId, String> zoneOfNode, List<NodeId> readers) {
+        this.readers = readers;
         this.zoneOfNode = zoneOfNode;
     }
 
@@ -38,7 +43,7 @@ final class LeaderPlanner {
                 leaders.put(
                         streamId,
                         Collections.min(
-                                nodes, Comparator.comparing(this::countStreams).thenComparing(this::countZoneStreams)));
+                                nodes, Comparator.comparing(this::computeLoad).thenComparing(this::countZoneStreams)));
             }
         });
         boolean moved;
@@ -54,7 +59,7 @@ final class LeaderPlanner {
     /** Moves one stream off {@code node}, along a chain of moves from {@code origin} that improves the balance. */
     private boolean moveStreamAway(NodeId node, NodeId origin, Set<NodeId> visited) {
         Map<NodeId, StreamId> moves =
-                new TreeMap<>(Comparator.comparing(this::countStreams).thenComparing(Comparator.naturalOrder()));
+                new TreeMap<>(Comparator.comparing(this::computeLoad).thenComparing(Comparator.naturalOrder()));
         candidates.forEach((streamId, nodes) -> {
             if (node.equals(leaders.get(streamId))) {
                 nodes.stream().filter(visited::add).forEach(target -> moves.put(target, streamId));
@@ -70,7 +75,7 @@ final class LeaderPlanner {
     }
 
     private boolean improvesBalance(NodeId origin, NodeId target) {
-        int difference = countStreams(origin) - countStreams(target);
+        int difference = computeLoad(origin) - computeLoad(target);
         return difference >= 2 || (difference == 1 && countZoneStreams(origin) - countZoneStreams(target) >= 2);
     }
 
@@ -81,7 +86,7 @@ final class LeaderPlanner {
                 .count();
     }
 
-    private int countStreams(NodeId node) {
-        return Collections.frequency(leaders.values(), node);
+    private int computeLoad(NodeId node) {
+        return Collections.frequency(leaders.values(), node) + (readers.contains(node) ? READER_LOAD : 0);
     }
 }

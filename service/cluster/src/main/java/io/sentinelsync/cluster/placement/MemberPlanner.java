@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Chooses the members of Raft groups of one kind: distinct zones first, then the fewest groups per node. No I/O. */
+/** Chooses the members of groups that share nodes: distinct zones first, then the fewest groups per node. No I/O. */
 final class MemberPlanner {
     record Plan(List<Member> members, List<NodeId> leavingMembers) implements GroupPlacement {}
 
@@ -45,6 +45,11 @@ final class MemberPlanner {
         groups.forEach(group -> group.listTargetVoters().forEach(voter -> groupCounts.add(voter.id())));
     }
 
+    /** Returns whether more nodes are eligible than one group needs. */
+    boolean hasSpareNodes() {
+        return eligibleNodes.size() > groupSize;
+    }
+
     /** Brings a group to its size. A member that must move stays until a replacement exists, or none can. */
     Plan repairGroup(GroupPlacement group) {
         List<NodeRecord> voters = listVoterNodes(group);
@@ -63,8 +68,8 @@ final class MemberPlanner {
         return createPlan(group, voters);
     }
 
-    /** Returns a plan that replaces one member, if that covers more zones or evens the load. */
-    Optional<Plan> rebalanceGroup(GroupPlacement group) {
+    /** Returns a plan that replaces one member, if that covers more zones or, with {@code balancesLoad}, evens the load. */
+    Optional<Plan> rebalanceGroup(GroupPlacement group, boolean balancesLoad) {
         List<NodeRecord> voters = listVoterNodes(group);
         if (!voters.stream().allMatch(this::isStable)) {
             return Optional.empty();
@@ -77,7 +82,9 @@ final class MemberPlanner {
                     .orElse(removed);
             long zoneGain = countZonePeers(removed, remaining) - countZonePeers(added, remaining);
             if (zoneGain > 0
-                    || (zoneGain == 0 && groupCounts.count(removed.id()) - groupCounts.count(added.id()) >= 2)) {
+                    || (balancesLoad
+                            && zoneGain == 0
+                            && groupCounts.count(removed.id()) - groupCounts.count(added.id()) >= 2)) {
                 remaining.add(added);
                 return Optional.of(createPlan(group, remaining));
             }
@@ -108,7 +115,6 @@ final class MemberPlanner {
     }
 
     private List<NodeRecord> listVoterNodes(GroupPlacement group) {
-
         return group.listTargetVoters().stream()
                 .map(voter -> requireNonNull(nodes.get(voter.id()), voter + " has no node record"))
                 .collect(Collectors.toCollection(ArrayList::new));

@@ -31,9 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class PlacementPlanner {
     record Event(ClusterError code, @Nullable StreamId streamId, String message) {}
 
-    private static final int STREAM_GROUP_SIZE = 3;
+    private static final int REPLICATOR_GROUP_SIZE = 3;
     private static final int METADATA_GROUP_SIZE = 5;
-    private static final int SPOOL_COUNT = 3;
 
     private final MetadataSnapshot snapshot;
     private final Function<NodeId, NodeHealth> health;
@@ -54,8 +53,7 @@ final class PlacementPlanner {
         var planner = new PlacementPlanner(snapshot, health, changes);
         planner.nodes.values().forEach(planner::planNode);
         snapshot.get(MetadataPlacement.KEY).ifPresent(planner::planMetadataGroup);
-        snapshot.get(SpoolPlacement.KEY).ifPresent(planner::planSpools);
-        planner.planLeaders(planner.planStreamGroups());
+        planner.planReplicatorGroups();
         return planner.events;
     }
 
@@ -84,35 +82,52 @@ final class PlacementPlanner {
     }
 
     private void planMetadataGroup(MetadataPlacement placement) {
-        planSingleGroup(placement, NodeRecord::holdsData, METADATA_GROUP_SIZE)
+        var planner = new MemberPlanner(nodes, health, NodeRecord::holdsData, METADATA_GROUP_SIZE, List.of(placement));
+        planSingleGroup(placement, planner)
                 .ifPresent(plan -> putIfChanged(
                         MetadataPlacement.KEY, new MetadataPlacement(plan.members(), plan.leavingMembers())));
     }
 
-    private void planSpools(SpoolPlacement current) {
+    /** Spools and the members of streams compete for the same nodes, so one planner counts both. */
+    private void planReplicatorGroups() {
         // A leaving spool can hand nothing over if its node is unreachable or has stopped being a replicator.
-        SpoolPlacement placement =
-                current.dropLeavingMembers(id -> !health.apply(id).isReachable()
+        SpoolPlacement spools = SpoolPlacement.readFrom(snapshot)
+                .dropLeavingMembers(id -> !health.apply(id).isReachable()
                         || !nodes.containsKey(id)
                         || !nodes.get(id).hasRole(Role.REPLICATOR));
-        planSingleGroup(placement, node -> node.hasRole(Role.REPLICATOR), SPOOL_COUNT)
-                .ifPresent(plan ->
-                        putIfChanged(SpoolPlacement.KEY, new SpoolPlacement(plan.members(), plan.leavingMembers())));
+        List<StreamPlacement> streams = removeOrphanedPlacements();
+        var planner = new MemberPlanner(
+                nodes,
+                health,
+                node -> node.hasRole(Role.REPLICATOR),
+                REPLICATOR_GROUP_SIZE,
+                Stream.<GroupPlacement>concat(streams.stream(), Stream.of(spools))
+                        .toList());
+        if (snapshot.get(SpoolPlacement.KEY).isPresent()) {
+            spools = planSingleGroup(spools, planner)
+                    .map(plan -> new SpoolPlacement(plan.members(), plan.leavingMembers()))
+                    .orElse(SpoolPlacement.readFrom(snapshot));
+            putIfChanged(SpoolPlacement.KEY, spools);
+        }
+        planStreamGroups(streams, planner);
+        // If every replicator has a spool, then a leader on a reader's node costs less than the transfer to another.
+        planLeaders(streams, planner.hasSpareNodes() ? spools.listReaders() : List.of());
     }
 
-    /** Plans the only group of its kind, unless the roles of a founder are still unknown. */
-    private Optional<MemberPlanner.Plan> planSingleGroup(
-            GroupPlacement placement, Predicate<NodeRecord> hasRole, int groupSize) {
+    /** Plans the only group of its kind, unless the roles of a founder are still unknown. It moves only to cover zones. */
+    private Optional<MemberPlanner.Plan> planSingleGroup(GroupPlacement placement, MemberPlanner planner) {
         if (nodes.values().stream().anyMatch(NodeRecord::awaitsRegistration)) {
             return Optional.empty();
         }
-        var planner = new MemberPlanner(nodes, health, hasRole, groupSize, List.of(placement));
         MemberPlanner.Plan plan = planner.repairGroup(placement);
         return Optional.of(
-                plan.leavingMembers().isEmpty() ? planner.rebalanceGroup(plan).orElse(plan) : plan);
+                plan.leavingMembers().isEmpty()
+                        ? planner.rebalanceGroup(plan, false).orElse(plan)
+                        : plan);
     }
 
-    private List<StreamPlacement> planStreamGroups() {
+    /** Removes the placements of deleted streams, and returns the others. */
+    private List<StreamPlacement> removeOrphanedPlacements() {
         List<StreamPlacement> placements = new ArrayList<>();
         for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
             if (snapshot.get(StreamRecord.TABLE.getKey(placement.streamId())).isPresent()) {
@@ -121,8 +136,11 @@ final class PlacementPlanner {
                 changes.remove(StreamPlacement.TABLE.getKey(placement.streamId()));
             }
         }
-        var planner =
-                new MemberPlanner(nodes, health, node -> node.hasRole(Role.REPLICATOR), STREAM_GROUP_SIZE, placements);
+        return placements;
+    }
+
+    /** Updates {@code placements} in place. */
+    private void planStreamGroups(List<StreamPlacement> placements, MemberPlanner planner) {
         placements.replaceAll(placement -> detectLostQuorum(placement).withMembers(planner.repairGroup(placement)));
         for (StreamRecord stream : snapshot.list(StreamRecord.TABLE)) {
             if (snapshot.get(StreamPlacement.TABLE.getKey(stream.id())).isEmpty()) {
@@ -138,14 +156,13 @@ final class PlacementPlanner {
                 .allMatch(placement -> placement.leavingMembers().isEmpty()
                         && placement.foundingMembers().isEmpty())) {
             for (int index = 0; index < placements.size(); index++) {
-                Optional<MemberPlanner.Plan> move = planner.rebalanceGroup(placements.get(index));
+                Optional<MemberPlanner.Plan> move = planner.rebalanceGroup(placements.get(index), true);
                 if (move.isPresent()) {
                     placements.set(index, placements.get(index).withMembers(move.get()));
                     break;
                 }
             }
         }
-        return placements;
     }
 
     /** Treats a group as lost once the operator has removed so many unreachable members that it has no majority. */
@@ -156,7 +173,7 @@ final class PlacementPlanner {
                 .count();
         if (placement.logLost()
                 || 2 * removedCount
-                        < Math.min(STREAM_GROUP_SIZE, placement.members().size())) {
+                        < Math.min(REPLICATOR_GROUP_SIZE, placement.members().size())) {
             return placement;
         }
         events.add(new Event(
@@ -167,9 +184,9 @@ final class PlacementPlanner {
         return placement.withLogLost();
     }
 
-    private void planLeaders(List<StreamPlacement> placements) {
+    private void planLeaders(List<StreamPlacement> placements, List<NodeId> readers) {
         var planner =
-                new LeaderPlanner(id -> nodes.containsKey(id) ? nodes.get(id).zone() : "");
+                new LeaderPlanner(id -> nodes.containsKey(id) ? nodes.get(id).zone() : "", readers);
         for (StreamPlacement placement : placements) {
             List<NodeId> voters =
                     placement.listTargetVoters().stream().map(Member::id).toList();

@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementPlannerTest {
@@ -104,6 +105,37 @@ class PlacementPlannerTest {
         assertThat(SpoolPlacement.readFrom(snapshot).members()).isEqualTo(moving.listTargetVoters());
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 1", "6, 1", "12, 2", "12, 12"})
+    void keepsLeadersOffReadersWhenClusterGrows(int nodeCount, int streamCount) {
+        createCluster(3, streamCount);
+        applyUpdate(changes -> changes.put(SpoolPlacement.KEY, SpoolPlacement.EMPTY));
+        runUntilSettled();
+        SpoolPlacement spools = SpoolPlacement.readFrom(snapshot);
+
+        IntStream.range(3, nodeCount).forEach(index -> addNode(index, "a", EnumSet.allOf(Role.class)));
+        runUntilSettled();
+
+        assertThat(SpoolPlacement.readFrom(snapshot)).isEqualTo(spools);
+        assertThat(spools.listReaders()).hasSize(2);
+        assertThat(listPlacements())
+                .map(StreamPlacement::preferredLeader)
+                .doesNotContainAnyElementsOf(spools.listReaders());
+    }
+
+    @Test
+    void placesSpoolsOnNodesWithoutStreams() {
+        createCluster(6, 1);
+
+        applyUpdate(changes -> changes.put(SpoolPlacement.KEY, SpoolPlacement.EMPTY));
+        runUntilSettled();
+
+        assertThat(SpoolPlacement.readFrom(snapshot).members())
+                .hasSize(3)
+                .doesNotContainAnyElementsOf(listPlacements().get(0).members());
+        assertThat(movedMemberCount).isZero();
+    }
+
     @Test
     void replacesNodeOnlyAfterTimeoutAndUsesItAgainOnlyOnceStable() {
         createCluster(4);
@@ -165,13 +197,17 @@ class PlacementPlannerTest {
     }
 
     private void createCluster(int nodeCount) {
+        createCluster(nodeCount, 12);
+    }
+
+    private void createCluster(int nodeCount, int streamCount) {
         IntStream.range(0, nodeCount).forEach(index -> addNode(index, "a", EnumSet.allOf(Role.class)));
         applyUpdate(changes -> {
             changes.put(
                     MetadataPlacement.KEY,
                     new MetadataPlacement(
                             List.of(snapshot.list(NodeRecord.TABLE).get(0).toMember()), List.of()));
-            LongStream.rangeClosed(1, 12)
+            LongStream.rangeClosed(1, streamCount)
                     .mapToObj(StreamId::new)
                     .forEach(id ->
                             changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "rules", 1, "", false)));

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -214,7 +215,7 @@ public final class CursorRouter {
         }
         // The streams divide themselves between the readers.
         NodeId firstChoice =
-                spools.get(Math.floorMod(streamId.value(), Math.min(SpoolNode.READER_COUNT, spools.size())));
+                spools.get(Math.floorMod(streamId.value(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
         var cursor = new SpoolCursor(streamId, start, firstChoice, rejectedSpools, environment);
         if (isSilent) {
             // The stream's own timeout doubles, which would leave it waiting long after the last reader has become

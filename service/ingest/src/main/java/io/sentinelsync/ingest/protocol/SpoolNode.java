@@ -9,6 +9,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -45,8 +46,6 @@ import org.slf4j.LoggerFactory;
  * <p>A spool reads the source unless it hears two live readers among the spools that precede it in the placement.
  */
 public final class SpoolNode implements AutoCloseable {
-    static final int READER_COUNT = 2;
-
     private static final Logger LOG = LoggerFactory.getLogger(SpoolNode.class);
     private static final long REPLY_TIMER_NANOS = MILLISECONDS.toNanos(20);
     private static final long FLUSH_NANOS = MILLISECONDS.toNanos(50);
@@ -270,7 +269,7 @@ public final class SpoolNode implements AutoCloseable {
                                 .map(state -> isCurrent ? peers.isCurrent(state) : state.isLive())
                                 .orElse(isStarting))
                         .count()
-                < READER_COUNT;
+                < SpoolPlacement.READER_COUNT;
     }
 
     /** Returns whether this node's reader lags while another does not. The spool then also copies events ahead of it. */
