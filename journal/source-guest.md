@@ -47,6 +47,10 @@ request, so polls that hang or are discarded count too. A new leader cannot exte
 | Treat an insert of an indexed key as evidence | Not built: spools do not store the operation type, and an `$out` with new keys has no such insert. It would detect the loss of a few documents from a large collection at once |
 | Ask the source for 500 indexed keys after each poll | Chosen. Its cost is independent of the source's size, it needs no timer, and the existing verification scan decides every suspicion |
 
+The first version scanned after one probe. `BenchFaultIT.keepsInvariantsUnderRandomFaults` then failed once with `no_silent_resnapshot` during a rolling restart.
+That run's logs do not show the scan's cause. The simulation does reproduce such a scan: any delete that a lagging stream has yet to apply looked like a removal.
+A key must now be missing in two probes with a barrier between them. `scansNoDocumentBecauseOfUnappliedDelete` tests that.
+
 The probe's cost on a real engine is not measured. Adding truncation to the random simulation made one introduced defect surface in a collection that the checker
 exempts, where it was reported as a liveness failure. The checker now reports rows that still differ at the end of a run as a violation of P2.
 

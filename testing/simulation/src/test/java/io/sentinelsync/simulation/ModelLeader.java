@@ -180,7 +180,8 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
             try {
                 KeyProbe.Result result = probe.compareKeys(
                         (collection, keys) -> simulation.source.findMissingKeys(collection, keys, probeRandom));
-                process.scheduleTask(drawProbeDelay().toNanos(), () -> protocol.onProbeCompleted(result));
+                process.scheduleTask(
+                        drawProbeDelay().toNanos(), () -> protocol.onProbeCompleted(result, loop.getNanos()));
             } catch (SourceException e) {
                 process.scheduleTask(drawProbeDelay().toNanos(), () -> protocol.onProbeFailed(e));
             }

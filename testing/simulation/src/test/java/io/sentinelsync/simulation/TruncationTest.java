@@ -49,14 +49,12 @@ class TruncationTest extends ScenarioTestBase {
         source.maxReadLagCommits = 20;
         var probeCount = new AtomicInteger();
         source.beforeProbe = () -> {
-            int remainder = probeCount.incrementAndGet() % 3;
-            for (int id = 0; id < DOCUMENT_COUNT; id++) {
-                if (id % 3 == remainder) {
-                    source.deleteDocument(ORDERS, id);
-                } else {
-                    source.putDocument(ORDERS, id, FIRST_OWNER, false);
-                }
-            }
+            // The keys return after each probe, so that both probes of a page miss them and a scan has to decide.
+            int remainder = probeCount.incrementAndGet() / 4 % 3;
+            IntStream.range(0, DOCUMENT_COUNT).filter(id -> id % 3 == remainder).forEach(id -> {
+                source.deleteDocument(ORDERS, id);
+                loop.scheduleTask(Duration.ZERO, () -> source.putDocument(ORDERS, id, FIRST_OWNER, false));
+            });
         };
         source.scannedCollections.clear();
         simulation.runUntil(() -> probeCount.get() == 30);
@@ -64,6 +62,18 @@ class TruncationTest extends ScenarioTestBase {
 
         assertConvergesWithoutResnapshot();
         assertThat(source.scannedCollections).isNotEmpty();
+    }
+
+    @Test
+    void scansNoDocumentBecauseOfUnappliedDelete() {
+        var deletedCount = new AtomicInteger();
+        source.beforeProbe = () -> source.deleteDocument(ORDERS, deletedCount.getAndIncrement());
+        source.scannedCollections.clear();
+        simulation.runUntil(() -> deletedCount.get() == 30);
+        source.beforeProbe = () -> {};
+
+        assertConvergesWithoutResnapshot();
+        assertThat(source.scannedCollections).isEmpty();
     }
 
     @Test

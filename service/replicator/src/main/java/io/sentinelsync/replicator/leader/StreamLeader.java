@@ -212,7 +212,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
                 CompletableFuture.supplyAsync(
                         () -> probe.compareKeys(context.source()::findMissingKeys),
                         context.resources().getBlockingPool()),
-                (result, nowNanos) -> protocol.onProbeCompleted(result),
+                (result, nowNanos) -> protocol.onProbeCompleted(result, nowNanos),
                 (failure, nowNanos) -> protocol.onProbeFailed(failure));
     }
 

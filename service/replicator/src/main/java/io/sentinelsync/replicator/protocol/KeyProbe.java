@@ -3,10 +3,8 @@ package io.sentinelsync.replicator.protocol;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.source.KeyRange;
 import java.util.List;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Looks up the first {@code maxKeyCount} keys of {@code index}, which all belong to {@code collection}, in the source. */
 public record KeyProbe(String collection, IndexOverlay.RangeView index, int maxKeyCount) {
@@ -14,12 +12,9 @@ public record KeyProbe(String collection, IndexOverlay.RangeView index, int maxK
      * The outcome of a probe.
      *
      * @param nextKey where the next probe starts; {@link DocumentKey#AFTER_ALL} at the end of the collection
-     * @param missingRange from the first to the last key that the source lacked, or null if it had all
+     * @param missingKeys the keys that the source lacked, in ascending order
      */
-    public record Result(
-            String collection,
-            DocumentKey nextKey,
-            @Nullable KeyRange missingRange) {}
+    public record Result(String collection, DocumentKey nextKey, List<DocumentKey> missingKeys) {}
 
     /** Blocks, and can run on any thread. {@code findMissingKeys} takes the collection and ascending keys. */
     public Result compareKeys(BiFunction<String, List<DocumentKey>, List<DocumentKey>> findMissingKeys) {
@@ -34,9 +29,6 @@ public record KeyProbe(String collection, IndexOverlay.RangeView index, int maxK
                 keys.size() < page.entries().size()
                         ? keys.get(keys.size() - 1).getSuccessor()
                         : IndexKeys.decodeDocumentKey(page.end()),
-                missing.isEmpty()
-                        ? null
-                        : new KeyRange(
-                                missing.get(0), missing.get(missing.size() - 1).getSuccessor()));
+                missing);
     }
 }

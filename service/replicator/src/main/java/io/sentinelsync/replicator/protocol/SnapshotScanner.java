@@ -75,7 +75,7 @@ final class SnapshotScanner {
         catalog = new CollectionCatalog(plan.identities(), IndexKeys.listCollections(appliedIndex));
         plan.ranges().forEach(ranges::addRange);
         chunks = new ChunkScheduler(ranges, index, barriers, effects, readFailures);
-        truncations = new TruncationDetector(appliedIndex, index, sequencer, effects);
+        truncations = new TruncationDetector(appliedIndex, index, sequencer, barriers, effects);
         reason = plan.reason();
         estimatedDocumentCount = plan.estimatedDocumentCount();
         scannedDocumentCount = plan.scannedDocumentCount();
@@ -145,6 +145,7 @@ final class SnapshotScanner {
 
     void observeSentinel(SentinelId sentinel, long nowNanos) {
         chunks.observeSentinel(sentinel, nowNanos);
+        truncations.observeSentinel();
     }
 
     void pollIfDue(SentinelId lastSentinel, long nowNanos) {
@@ -182,11 +183,10 @@ final class SnapshotScanner {
 
     void completeProbe(KeyProbe.Result result) {
         boolean isAccepted = isIdle() && catalog.getIdentities().containsKey(result.collection());
-        truncations.completeProbe(result, isAccepted);
-        if (isAccepted && result.missingRange() != null) {
+        truncations.completeProbe(result, isAccepted).ifPresent(range -> {
             int channel = Math.floorMod(result.collection().hashCode(), ScanPlan.CHANNEL_COUNT);
-            addRanges(List.of(new PendingRange(result.collection(), result.missingRange(), 0, channel)));
-        }
+            addRanges(List.of(new PendingRange(result.collection(), range, 0, channel)));
+        });
     }
 
     void failProbe(Throwable failure) {

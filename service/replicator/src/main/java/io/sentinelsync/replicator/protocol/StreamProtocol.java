@@ -188,8 +188,9 @@ public final class StreamProtocol {
         }
     }
 
-    public void onProbeCompleted(KeyProbe.Result result) {
+    public void onProbeCompleted(KeyProbe.Result result, long nowNanos) {
         scanner.completeProbe(result);
+        advanceState(nowNanos);
     }
 
     public void onProbeFailed(Throwable failure) {

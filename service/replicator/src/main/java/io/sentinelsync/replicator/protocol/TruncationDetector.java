@@ -9,9 +9,13 @@ import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.log.ProbePositions;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -20,7 +24,8 @@ import java.util.TreeMap;
  * so a small one is checked often however large the others are.
  *
  * <p>A probe is not ordered against the events, so a missing key can also be a delete that the stream has yet to apply.
- * The caller therefore only scans the range of the missing keys, and that scan decides.
+ * A page with missing keys is therefore probed again after a barrier, by which the stream has applied every such delete.
+ * The caller scans the range of the keys that were missing both times, and that scan decides.
  */
 final class TruncationDetector {
     private static final int MAX_KEY_COUNT = 500;
@@ -30,42 +35,76 @@ final class TruncationDetector {
 
     private final IndexOverlay index;
     private final Sequencer sequencer;
+    private final BarrierScheduler barriers;
     private final StreamEffects effects;
     private final Map<String, DocumentKey> nextKeys;
     private final Multiset<String> consecutiveFailures = HashMultiset.create();
     private String lastCollection = "";
     private boolean isProbing;
+    private int pageKeyCount;
 
-    TruncationDetector(IndexReader appliedIndex, IndexOverlay index, Sequencer sequencer, StreamEffects effects) {
+    /** The keys that the first probe of the current page missed. The second starts at the barrier {@code barrierIndex}. */
+    private Set<DocumentKey> suspectedKeys = Set.of();
+
+    private long barrierIndex;
+
+    TruncationDetector(
+            IndexReader appliedIndex,
+            IndexOverlay index,
+            Sequencer sequencer,
+            BarrierScheduler barriers,
+            StreamEffects effects) {
+        this.barriers = barriers;
         this.index = index;
         this.sequencer = sequencer;
         this.effects = effects;
         nextKeys = new TreeMap<>(ProbePositions.readFrom(appliedIndex).nextKeys());
     }
 
-    /** Probes the next of {@code collections}, unless a probe is in progress. */
+    /** Probes the next of {@code collections}, unless a page is still being probed. */
     void startProbe(NavigableSet<String> collections, ResourceLimits limits) {
-        if (isProbing || collections.isEmpty()) {
+        if (isProbing || !suspectedKeys.isEmpty() || collections.isEmpty()) {
             return;
         }
-        isProbing = true;
         nextKeys.keySet().retainAll(collections);
         consecutiveFailures.retainAll(collections);
         lastCollection = Objects.requireNonNullElse(collections.higher(lastCollection), collections.first());
+        pageKeyCount = (int) Math.min(MAX_KEY_COUNT, 1 + limits.scanBytes() / EncodedChunk.OBJECT_OVERHEAD_BYTES);
+        probePage();
+    }
+
+    /** Starts the second probe of a page once its barrier has arrived. */
+    void observeSentinel() {
+        if (!isProbing && !suspectedKeys.isEmpty() && barriers.isObserved(barrierIndex)) {
+            probePage();
+        }
+    }
+
+    private void probePage() {
+        isProbing = true;
         IndexOverlay.RangeView view = index.openRange(
                 IndexKeys.encodeDocumentKey(
                         lastCollection, nextKeys.getOrDefault(lastCollection, DocumentKey.BEFORE_ALL)),
                 IndexKeys.encodeDocumentKey(lastCollection, DocumentKey.AFTER_ALL));
-        long keyCount = Math.min(MAX_KEY_COUNT, 1 + limits.scanBytes() / EncodedChunk.OBJECT_OVERHEAD_BYTES);
-        effects.probeKeys(new KeyProbe(lastCollection, view, (int) keyCount));
+        effects.probeKeys(new KeyProbe(lastCollection, view, pageKeyCount));
     }
 
-    /** Unless {@code isAccepted}, the page is probed again at its collection's next turn. */
-    void completeProbe(KeyProbe.Result result, boolean isAccepted) {
+    /**
+     * Returns the range that the caller must scan, if any. Unless {@code isAccepted}, the page is probed again at its
+     * collection's next turn.
+     */
+    Optional<KeyRange> completeProbe(KeyProbe.Result result, boolean isAccepted) {
         isProbing = false;
         consecutiveFailures.setCount(result.collection(), 0);
+        Set<DocumentKey> firstMissingKeys = suspectedKeys;
+        suspectedKeys = Set.of();
         if (!isAccepted) {
-            return;
+            return Optional.empty();
+        }
+        if (firstMissingKeys.isEmpty() && !result.missingKeys().isEmpty()) {
+            suspectedKeys = Set.copyOf(result.missingKeys());
+            barrierIndex = barriers.requestBarrier();
+            return Optional.empty();
         }
         boolean isChanged = result.nextKey().equals(DocumentKey.AFTER_ALL)
                 ? nextKeys.remove(result.collection()) != null
@@ -73,11 +112,19 @@ final class TruncationDetector {
         if (isChanged) {
             sequencer.addIndexChange(new ProbePositions(nextKeys).toIndexChange());
         }
+        List<DocumentKey> missingKeys =
+                result.missingKeys().stream().filter(firstMissingKeys::contains).toList();
+        return missingKeys.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new KeyRange(
+                        missingKeys.get(0),
+                        missingKeys.get(missingKeys.size() - 1).getSuccessor()));
     }
 
     /** A failure shows no difference, so the stream keeps publishing checkpoints. */
     void failProbe(Throwable failure) {
         isProbing = false;
+        suspectedKeys = Set.of();
         consecutiveFailures.add(lastCollection);
         if (consecutiveFailures.count(lastCollection) == REPORTED_FAILURE_COUNT) {
             effects.recordEvent(Reason.of(ReplicatorError.KEY_PROBE_FAILING, """
