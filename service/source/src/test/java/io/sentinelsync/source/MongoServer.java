@@ -74,6 +74,8 @@ public final class MongoServer implements AutoCloseable {
         BsonArray members = config.getArray("members");
         members.add(BsonDocument.parse(
                 "{_id: %d, host: '%s', priority: 0, votes: 0}".formatted(members.size(), secondary.getAddress())));
+        // Otherwise a secondary may replicate from another one, and a test that pauses that one pauses both.
+        config.getDocument("settings").put("chainingAllowed", BsonBoolean.FALSE);
         config.put("version", new BsonInt32(config.getNumber("version").intValue() + 1));
         client.getDatabase("admin").runCommand(new BsonDocument("replSetReconfig", config));
         secondary.waitUntilHelloHas("secondary");
