@@ -3,6 +3,7 @@ package io.sentinelsync.stream.feed;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import io.sentinelsync.core.Address;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
@@ -28,10 +29,8 @@ final class BucketSubscription {
     private static final int MAX_PENDING_BYTES = 64 << 10;
 
     private final long subscriptionId;
-
-    /** An index of all subscriptions would save lookups, but updating it delays the I/O thread when all gateways resubscribe. */
+    private final Address subscriber;
     private final Set<String> buckets;
-
     private final Function<LogPosition, MemberRole> roleAtPosition;
     private final Consumer<Push> sender;
     private final Set<Long> userKeys;
@@ -54,6 +53,7 @@ final class BucketSubscription {
 
     BucketSubscription(Open request, Function<LogPosition, MemberRole> roleAtPosition, Consumer<Push> sender) {
         this.subscriptionId = request.filter().subscriptionId();
+        this.subscriber = request.subscriber();
         this.buckets = new HashSet<>(request.filter().added());
         this.filterVersion = request.filter().filterVersion();
         this.cursor = requireNonNullElse(request.after(), StreamHead.INITIAL);
@@ -61,6 +61,18 @@ final class BucketSubscription {
         this.userKeys = new HashSet<>(request.filter().addedUserKeys());
         this.roleAtPosition = roleAtPosition;
         this.sender = sender;
+    }
+
+    long getSubscriptionId() {
+        return subscriptionId;
+    }
+
+    Address getSubscriber() {
+        return subscriber;
+    }
+
+    Set<String> getBuckets() {
+        return buckets;
     }
 
     LogPosition getPosition() {
@@ -92,8 +104,12 @@ final class BucketSubscription {
         }
     }
 
-    /** Advances past {@code entry}, which must directly follow {@link #getPosition}. */
-    void sendEntry(FeedEntry entry) {
+    /**
+     * Advances past {@code entry}, which must directly follow {@link #getPosition}.
+     *
+     * @param candidates a subsequence of the entry's operations that includes all those of this subscription's buckets
+     */
+    void sendEntry(FeedEntry entry, List<Operation> candidates) {
         StreamHead previous = cursor;
         boolean changesState = entry.head().state() != previous.state();
         if (changesState && hasPendingEntry) {
@@ -104,7 +120,7 @@ final class BucketSubscription {
             sendGap(cursor);
         } else if (cursor.checkpointId() > 0 || !cursor.hasIncompleteSnapshot()) {
             long maxOpId = cursor.hasIncompleteSnapshot() ? cursor.checkpointId() : Long.MAX_VALUE;
-            for (Operation operation : entry.operations()) {
+            for (Operation operation : candidates) {
                 if (operation.opId() <= maxOpId && buckets.contains(operation.bucket())) {
                     pendingOperations.add(operation);
                     pendingBytes += operation.estimateSize();
@@ -160,7 +176,7 @@ final class BucketSubscription {
         return ++ticksSinceUpdate;
     }
 
-    private boolean hasPrioritizedRequest(List<ObservedRequest> requests) {
+    boolean hasPrioritizedRequest(List<ObservedRequest> requests) {
         return Iterables.any(requests, request -> userKeys.contains(request.userKey()));
     }
 

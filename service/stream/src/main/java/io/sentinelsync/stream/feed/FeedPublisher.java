@@ -1,11 +1,11 @@
 package io.sentinelsync.stream.feed;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.FailureCounter;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
@@ -13,85 +13,75 @@ import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.feed.FeedProtocol.FlushReport;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberState;
-import io.sentinelsync.stream.feed.FeedProtocol.Open;
 import io.sentinelsync.stream.feed.FeedProtocol.PartitionBatch;
 import io.sentinelsync.stream.feed.FeedProtocol.PartitionRead;
-import io.sentinelsync.stream.feed.FeedProtocol.Update;
+import io.sentinelsync.stream.feed.FeedProtocol.Push;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
-/** Serves the feeds of one stream from one member's applied entries. Thread-safe. */
+/**
+ * Serves the feeds of one stream from one member's applied entries. Thread-safe. Event loops take its monitor, so no work
+ * that grows with an entry's size or the number of subscribers runs under it.
+ */
 public final class FeedPublisher implements AutoCloseable {
     private static final int MAX_READ_BYTES = 4 << 20;
-    private static final int LEASE_TICKS = 30;
     private static final long LONG_POLL_MILLIS = 300;
 
-    /** A gateway that is further behind reads current state from storage instead of replaying history. */
-    private static final int MAX_BACKLOG_ENTRIES = 10_000;
-
     private final NodeId nodeId;
-    private final Rpc rpc;
-    private final Supplier<FeatureLevel> featureLevel;
-
     private final FeedSource source;
     private final Executor readExecutor;
-    private final FailureCounter readFailures;
     private final Consumer<FeedPublisher> onClose;
     private final LongSupplier cacheBytes;
-    private final RecentEntries recentEntries;
-    private final Map<Long, BucketSubscription> subscriptions = new HashMap<>();
-    private final Set<BucketSubscription> readingSubscriptions = new HashSet<>();
+    private final BucketFanOut fanOut;
     private final Map<NodeId, StorageProgress> storageProgress = new ConcurrentHashMap<>();
-    private CompletableFuture<?> headCheck = CompletableFuture.allOf();
+
+    @GuardedBy("this")
+    private final RecentEntries recentEntries;
+
+    @GuardedBy("this")
     private CompletableFuture<Boolean> nextEntry = new CompletableFuture<>();
+
     private volatile StreamHead head;
     private volatile MemberRole role = MemberRole.ISOLATED;
 
     FeedPublisher(
             NodeId nodeId,
-            Rpc rpc,
-            Supplier<FeatureLevel> featureLevel,
+            BiConsumer<Address, Push> pushSender,
             FeedSource source,
             Executor readExecutor,
             FailureCounter readFailures,
             LongSupplier cacheBytes,
             Consumer<FeedPublisher> onClose) {
         this.nodeId = nodeId;
-        this.rpc = rpc;
-        this.featureLevel = featureLevel;
         this.source = source;
         this.readExecutor = readExecutor;
-        this.readFailures = readFailures;
         this.onClose = onClose;
         this.cacheBytes = cacheBytes;
         this.recentEntries = new RecentEntries(cacheBytes);
         this.head = source.getHead();
+        this.fanOut = new BucketFanOut(this, pushSender, readExecutor, readFailures);
     }
 
     /** Publishes each accepted entry, in log order, once {@link FeedSource#readEntries} can return it. */
-    public synchronized void publishEntry(FeedEntry entry) {
-        recentEntries.addEntry(head.position(), entry, System.nanoTime());
-        advanceHead(entry.head());
+    public void publishEntry(FeedEntry entry) {
+        var cached = RecentEntries.CachedEntry.create(entry, System.nanoTime());
+        advanceHead(entry.head(), cache -> cache.addEntry(head.position(), cached));
     }
 
     /** Moves the head without entries, after a snapshot installation or a reset of the state machine. */
-    public synchronized void resetHead(StreamHead newHead) {
-        recentEntries.clear();
-        advanceHead(newHead);
+    public void resetHead(StreamHead newHead) {
+        advanceHead(newHead, RecentEntries::clear);
     }
 
     /** Returns the last report of the storage node {@code storageNodeId}. */
@@ -100,9 +90,9 @@ public final class FeedPublisher implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         onClose.accept(this);
-        subscriptions.clear();
+        fanOut.close();
     }
 
     MemberState refreshState() {
@@ -120,47 +110,24 @@ public final class FeedPublisher implements AutoCloseable {
         storageProgress.put(report.nodeId(), report.toProgress());
     }
 
-    synchronized void openSubscription(Open request) {
-        var subscription = new BucketSubscription(
-                request,
-                this::getRoleAt,
-                push -> rpc.send(
-                        request.subscriber(),
-                        FeedProtocol.selectEntryMethods(featureLevel.get()).push(),
-                        push));
-        subscriptions.put(request.filter().subscriptionId(), subscription);
-        if (request.after() == null) {
-            subscription.sendGap(head);
-        } else {
-            subscription.flushEntries();
-            sendBacklog(subscription);
-        }
+    BucketFanOut getFanOut() {
+        return fanOut;
     }
 
-    synchronized void updateSubscription(Update update) {
-        BucketSubscription subscription = subscriptions.get(update.subscriptionId());
-        if (subscription == null) {
-            throw new ServiceException(
-                    FeedError.FEED_UNAVAILABLE,
-                    "The lease of subscriptionId=%d has expired.".formatted(update.subscriptionId()));
-        }
-        subscription.applyUpdate(update);
-        sendBacklog(subscription);
+    StreamHead getHead() {
+        return head;
     }
 
-    synchronized void releasePacedEntries() {
-        subscriptions.values().forEach(BucketSubscription::releasePacedEntries);
+    boolean isLeader() {
+        return role.isLeader();
     }
 
     void handleTick() {
         refreshState();
         synchronized (this) {
             recentEntries.evictEntries(System.nanoTime());
-            subscriptions.values().removeIf(subscription -> subscription.handleTick() > LEASE_TICKS);
         }
-        if (role.isLeader() && headCheck.isDone()) {
-            headCheck = resetSubscriptionsBeyondHead();
-        }
+        fanOut.signalTick();
     }
 
     synchronized CompletableFuture<PartitionBatch> readPartitions(PartitionRead request) {
@@ -176,40 +143,12 @@ public final class FeedPublisher implements AutoCloseable {
     }
 
     /** This member delivers nothing to a subscriber beyond its head, so that feed must not count as live. */
-    private MemberRole getRoleAt(LogPosition position) {
+    MemberRole getRoleAt(LogPosition position) {
         return isBeyondHead(position) ? MemberRole.ISOLATED : role;
     }
 
-    private boolean isBeyondHead(LogPosition position) {
+    boolean isBeyondHead(LogPosition position) {
         return position.index() > head.position().index();
-    }
-
-    /**
-     * A subscriber is beyond the head if this member has not applied the latest entries yet, or if the log has lost them.
-     * A read with a quorum rules out the former for the subscriptions that existed before it.
-     */
-    private CompletableFuture<?> resetSubscriptionsBeyondHead() {
-        List<BucketSubscription> candidates;
-        synchronized (this) {
-            candidates = subscriptions.values().stream()
-                    .filter(subscription -> isBeyondHead(subscription.getPosition()))
-                    .toList();
-        }
-        return candidates.isEmpty()
-                ? CompletableFuture.allOf()
-                : source.readLatestHead()
-                        .whenCompleteAsync(
-                                (latest, failure) -> {
-                                    if (failure == null
-                                            || ServiceException.hasCode(failure, FeedError.STREAM_RECOVERING)) {
-                                        synchronized (this) {
-                                            candidates.stream()
-                                                    .filter(subscription -> isBeyondHead(subscription.getPosition()))
-                                                    .forEach(subscription -> subscription.sendGap(head));
-                                        }
-                                    }
-                                },
-                                readExecutor);
     }
 
     /** A storage node holds two batches of every stream, and the member an encoded copy. */
@@ -217,61 +156,32 @@ public final class FeedPublisher implements AutoCloseable {
         return (int) Math.max(1, Math.min(MAX_READ_BYTES, cacheBytes.getAsLong() / 4));
     }
 
-    private void advanceHead(StreamHead newHead) {
-        head = newHead;
-        subscriptions.values().forEach(this::sendBacklog);
-        CompletableFuture<Boolean> awaited = nextEntry;
-        nextEntry = new CompletableFuture<>();
+    private void advanceHead(StreamHead newHead, Consumer<RecentEntries> cacheUpdate) {
+        CompletableFuture<Boolean> awaited;
+        synchronized (this) {
+            cacheUpdate.accept(recentEntries);
+            head = newHead;
+            awaited = nextEntry;
+            nextEntry = new CompletableFuture<>();
+        }
+        fanOut.signalNewHead();
         awaited.complete(true);
     }
 
-    private boolean hasEntriesAfter(LogPosition position) {
+    boolean hasEntriesAfter(LogPosition position) {
         LogPosition last = head.position();
         return position.index() <= last.index() && !position.equals(last);
     }
 
-    private void sendBacklog(BucketSubscription subscription) {
-        while (hasEntriesAfter(subscription.getPosition())
-                && subscription.hasWindow()
-                && !readingSubscriptions.contains(subscription)) {
-            LogPosition position = subscription.getPosition();
-            List<FeedEntry> cached = recentEntries.getEntries(position, getReadBytes());
-            if (!cached.isEmpty()) {
-                cached.forEach(subscription::sendEntry);
-            } else if (head.position().index() - position.index() > MAX_BACKLOG_ENTRIES) {
-                subscription.sendGap(head);
-            } else {
-                readingSubscriptions.add(subscription);
-                readExecutor.execute(() -> sendFromLog(subscription, position));
-            }
-        }
+    /** Returns no entries if the successor of {@code after} is not in memory. */
+    synchronized List<FeedEntry> getCachedEntries(LogPosition after) {
+        return recentEntries.getEntries(after, getReadBytes());
     }
 
-    private void sendFromLog(BucketSubscription subscription, LogPosition position) {
-        List<FeedEntry> entries;
-        try {
-            entries = readEntries(position);
-        } catch (RuntimeException e) {
-            // Purged, diverged or unreadable: the gap below makes the gateway read storage.
-            readFailures.recordFailure(e);
-            entries = List.of();
-        }
+    /** Can block on the disk. */
+    List<FeedEntry> readEntries(LogPosition after) {
         synchronized (this) {
-            readingSubscriptions.remove(subscription);
-            if (!subscriptions.containsValue(subscription)) {
-                return;
-            }
-            if (entries.isEmpty() && hasEntriesAfter(position)) {
-                subscription.sendGap(head);
-            }
-            entries.forEach(subscription::sendEntry);
-            sendBacklog(subscription);
-        }
-    }
-
-    private List<FeedEntry> readEntries(LogPosition after) {
-        synchronized (this) {
-            List<FeedEntry> cached = recentEntries.getEntries(after, getReadBytes());
+            List<FeedEntry> cached = getCachedEntries(after);
             if (!cached.isEmpty() || !hasEntriesAfter(after)) {
                 return cached;
             }

@@ -12,9 +12,6 @@ import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.Rpc;
-import io.sentinelsync.rpc.RpcMethod;
-import io.sentinelsync.stream.feed.FeedProtocol.FlushReport;
-import io.sentinelsync.stream.feed.FeedProtocol.Update;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,8 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -76,9 +71,16 @@ public final class FeedServer implements AutoCloseable {
                 streamId -> getPublisher(streamId).readLatestHead());
         FeedProtocol.ENTRY_METHODS.forEach(methods -> rpc.register(
                 methods.readPartitions(), read -> getPublisher(read.streamId()).readPartitions(read)));
-        registerCommand(FeedProtocol.REPORT_FLUSH, FlushReport::streamId, FeedPublisher::recordFlush);
-        registerCommand(FeedProtocol.OPEN, open -> open.filter().streamId(), FeedPublisher::openSubscription);
-        registerCommand(FeedProtocol.UPDATE, Update::streamId, FeedPublisher::updateSubscription);
+        rpc.register(FeedProtocol.REPORT_FLUSH, report -> {
+            getPublisher(report.streamId()).recordFlush(report);
+            return CompletableFuture.completedFuture(true);
+        });
+        rpc.register(
+                FeedProtocol.OPEN,
+                open -> getPublisher(open.filter().streamId()).getFanOut().openSubscription(open));
+        rpc.register(
+                FeedProtocol.UPDATE,
+                update -> getPublisher(update.streamId()).getFanOut().updateSubscription(update));
         long intervalMillis = FeedProtocol.HEARTBEAT_INTERVAL.toMillis() / 2;
         timer = PeriodicTasks.scheduleTask(
                 rpc.getEventLoops(), this::handleHalfTick, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
@@ -105,8 +107,10 @@ public final class FeedServer implements AutoCloseable {
     public FeedPublisher addStream(StreamId streamId, FeedSource source) {
         var publisher = new FeedPublisher(
                 nodeId,
-                rpc,
-                featureLevel,
+                (subscriber, push) -> rpc.send(
+                        subscriber,
+                        FeedProtocol.selectEntryMethods(featureLevel.get()).push(),
+                        push),
                 source,
                 readExecutor,
                 readFailures,
@@ -125,16 +129,13 @@ public final class FeedServer implements AutoCloseable {
 
     /** Pacing delays other people's writes by up to this method's period. */
     private void handleHalfTick() {
-        publishers.values().forEach(isTickDue ? FeedPublisher::handleTick : FeedPublisher::releasePacedEntries);
+        publishers
+                .values()
+                .forEach(
+                        isTickDue
+                                ? FeedPublisher::handleTick
+                                : publisher -> publisher.getFanOut().signalRelease());
         isTickDue = !isTickDue;
-    }
-
-    private <Q> void registerCommand(
-            RpcMethod<Q, Boolean> method, Function<Q, StreamId> streamIdOf, BiConsumer<FeedPublisher, Q> action) {
-        rpc.register(method, request -> {
-            action.accept(getPublisher(streamIdOf.apply(request)), request);
-            return CompletableFuture.completedFuture(true);
-        });
     }
 
     private FeedPublisher getPublisher(StreamId streamId) {

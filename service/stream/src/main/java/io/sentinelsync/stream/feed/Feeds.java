@@ -19,6 +19,9 @@ public interface Feeds {
     /** Reports this storage node's progress to the members within half a second. The last report is repeated. */
     void reportProgress(StreamId streamId, StorageProgress progress);
 
-    /** Opens a feed with no buckets. {@code executor} must be serial; it runs every call of {@code listener}. */
+    /**
+     * Opens a feed with no buckets. A node must close its earlier feed of {@code streamId}, because a member keeps only the
+     * latest. {@code executor} must be serial; it runs every call of {@code listener}.
+     */
     BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener);
 }

@@ -18,7 +18,13 @@ final class RecentEntries {
     private static final int OPERATION_OVERHEAD_BYTES = 256;
 
     /** {@code size} counts a repeated row once, as the heap holds it. A batch of feature level 1 has {@code expandedSize}. */
-    private record CachedEntry(FeedEntry entry, int size, int expandedSize, long addedAtNanos) {}
+    record CachedEntry(FeedEntry entry, int size, int expandedSize, long addedAtNanos) {
+        static CachedEntry create(FeedEntry entry, long nowNanos) {
+            int overheadBytes = OPERATION_OVERHEAD_BYTES * entry.operations().size();
+            return new CachedEntry(
+                    entry, entry.estimateSharedSize() + overheadBytes, entry.estimateSize() + overheadBytes, nowNanos);
+        }
+    }
 
     private final Map<LogPosition, CachedEntry> entriesByPredecessor = new LinkedHashMap<>();
     private final LongSupplier maxBytes;
@@ -28,11 +34,8 @@ final class RecentEntries {
         this.maxBytes = maxBytes;
     }
 
-    void addEntry(LogPosition predecessor, FeedEntry entry, long nowNanos) {
-        evictEntries(nowNanos);
-        int overheadBytes = OPERATION_OVERHEAD_BYTES * entry.operations().size();
-        var cached = new CachedEntry(
-                entry, entry.estimateSharedSize() + overheadBytes, entry.estimateSize() + overheadBytes, nowNanos);
+    void addEntry(LogPosition predecessor, CachedEntry cached) {
+        evictEntries(cached.addedAtNanos());
         entriesByPredecessor.put(predecessor, cached);
         totalBytes += cached.size();
     }

@@ -68,7 +68,7 @@ class BucketSubscriptionTest {
     @Test
     void neverMergesAcrossStateChange() {
         sendEntries(1, 2);
-        subscription.sendEntry(new FeedEntry(createHead(3, StreamState.RESNAPSHOTTING), List.of(), List.of()));
+        sendEntry(new FeedEntry(createHead(3, StreamState.RESNAPSHOTTING), List.of(), List.of()));
 
         assertThat(messages).containsExactly("[1] [1]", "[2] [2]", "[] []");
     }
@@ -76,11 +76,15 @@ class BucketSubscriptionTest {
     /** Each entry's index is also its operation's ID and its request's user key. */
     private void sendEntries(long firstIndex, long lastIndex) {
         for (long index = firstIndex; index <= lastIndex; index++) {
-            subscription.sendEntry(new FeedEntry(
+            sendEntry(new FeedEntry(
                     createHead(index, StreamState.STREAMING),
                     List.of(new Operation("x", index, Operation.Kind.PUT, 1, Bytes.EMPTY, Bytes.EMPTY)),
                     List.of(new ObservedRequest(index, 1, index))));
         }
+    }
+
+    private void sendEntry(FeedEntry entry) {
+        subscription.sendEntry(entry, entry.operations());
     }
 
     private void recordMessage(Push push) {
