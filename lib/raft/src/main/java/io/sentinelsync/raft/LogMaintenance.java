@@ -1,5 +1,8 @@
 package io.sentinelsync.raft;
 
+import java.util.NavigableMap;
+import java.nio.file.NoSuchFileException;
+import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,8 +95,8 @@ final class LogMaintenance {
         long retainedIndex = member.getReplicatedIndex();
         long shareBytes = member.getGroup().getStateMachine().getLogShareBytes();
         long byteCount = 0;
-        for (Map.Entry<Long, Path> segment :
-                member.getGroup().getDirectory().listSegments().descendingMap().entrySet()) {
+        NavigableMap<Long, Path> segments = member.getGroup().getDirectory().listSegments();
+        for (Map.Entry<Long, Path> segment : segments.descendingMap().entrySet()) {
             byteCount += segment.getValue().toFile().length();
             if (byteCount > Math.min(MAX_RETAINED_BYTES, shareBytes)) {
                 retainedIndex = Math.max(retainedIndex, segment.getKey());
@@ -106,6 +109,34 @@ final class LogMaintenance {
             }
         }
         // The entry at the boundary stays: a restart or a follower's next request needs its term.
-        member.getDivision().getRaftLog().purge(Math.min(releasedIndex, retainedIndex) - 1);
+        deleteSegments(member, segments, Math.min(releasedIndex, retainedIndex) - 1);
+    }
+
+    /**
+     * Deletes the segments that end at or below {@code maxIndex}. Ratis unlinks a segment on the thread that appends, and
+     * freeing a file's pages and blocks takes milliseconds. The kernel frees them at the last close, so this thread keeps
+     * each file open until Ratis has unlinked it.
+     */
+    @SuppressWarnings("try") // The channel is only held open.
+    private static void deleteSegments(RatisMember member, NavigableMap<Long, Path> segments, long maxIndex)
+            throws IOException {
+        for (Map.Entry<Long, Path> segment : segments.entrySet()) {
+            Long nextFirstIndex = segments.higherKey(segment.getKey());
+            if (nextFirstIndex == null || nextFirstIndex - 1 > maxIndex || !member.isRunning()) {
+                return;
+            }
+            try (FileChannel ignored = FileChannel.open(segment.getValue())) {
+                member.getDivision()
+                        .getRaftLog()
+                        .purge(nextFirstIndex - 1)
+                        .copy()
+                        // Ratis never completes a purge that is queued when the log closes.
+                        .completeOnTimeout(nextFirstIndex - 1, 1, TimeUnit.SECONDS)
+                        .join();
+            } catch (NoSuchFileException e) {
+                // Ratis renamed or deleted the file after the listing. The next purge lists the segments again.
+                return;
+            }
+        }
     }
 }
