@@ -67,6 +67,13 @@ public final class BinaryWriter {
         return this;
     }
 
+    /** Appends {@code count} bytes and returns a view of them, which the caller must fill before the next write. */
+    public Bytes allocateRaw(int count) {
+        reserveBytes(count);
+        size += count;
+        return Bytes.wrap(buffer, size - count, count);
+    }
+
     public BinaryWriter writeBytes(Bytes bytes) {
         return writeVarLong(bytes.length()).writeRaw(bytes);
     }

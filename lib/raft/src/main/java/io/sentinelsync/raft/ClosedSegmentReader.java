@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -118,7 +119,8 @@ final class ClosedSegmentReader {
         if ((int) checksum.getValue() != ByteBuffer.wrap(stored).getInt(checksumOffset)) {
             throw new IOException("The record's checksum differs");
         }
-        var input = CodedInputStream.newInstance(stored, 0, checksumOffset);
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(stored, 0, checksumOffset).newCodedInput();
+        input.enableAliasing(true);
         input.readRawVarint32();
         return LogEntryProto.parseFrom(input);
     }

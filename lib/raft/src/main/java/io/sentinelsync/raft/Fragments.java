@@ -39,7 +39,7 @@ final class Fragments {
                 && !record.getStateMachineLogEntry().getLogData().isEmpty();
     }
 
-    /** Returns the entry that ends with {@code last}, or null if none does. */
+    /** Returns the entry that ends with {@code last}, or null if none does. An entry of one fragment is not copied. */
     static @Nullable Bytes joinEntry(LogEntryProto last, LongFunction<LogEntryProto> recordReader) {
         int fragmentCount = getFragmentCount(last);
         if (fragmentCount == 0) {
@@ -53,7 +53,7 @@ final class Fragments {
                     .getLogData()
                     .concat(entry);
         }
-        return Bytes.wrap(entry.toByteArray());
+        return ByteStrings.toBytes(entry);
     }
 
     private static int getFragmentCount(LogEntryProto record) {

@@ -1,5 +1,8 @@
 package io.sentinelsync.raft;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
@@ -207,7 +210,13 @@ final class RaftProtocol {
     }
 
     private static void writeProto(MessageLite message, BinaryWriter writer) {
-        writer.writeBytes(Bytes.wrap(message.toByteArray()));
+        int size = message.getSerializedSize();
+        Bytes target = writer.writeVarLong(size).allocateRaw(size);
+        try {
+            message.writeTo(CodedOutputStream.newInstance(target.array(), target.offset(), size));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static <T> T readProto(Parser<T> parser, BinaryReader reader) {

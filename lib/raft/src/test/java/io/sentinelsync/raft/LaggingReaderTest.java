@@ -37,9 +37,9 @@ class LaggingReaderTest {
                 }
             }
 
-            // An entry is read, parsed and joined, which copies it three times.
+            // An entry of two fragments is read and joined, which copies it twice.
             assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
-                    .isLessThan(4L * indexes.size() * ENTRY_BYTES);
+                    .isLessThan(3L * indexes.size() * ENTRY_BYTES);
         }
     }
 }
