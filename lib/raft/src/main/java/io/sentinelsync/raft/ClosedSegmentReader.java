@@ -1,6 +1,5 @@
 package io.sentinelsync.raft;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -20,6 +19,7 @@ import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +119,8 @@ final class ClosedSegmentReader {
         if ((int) checksum.getValue() != ByteBuffer.wrap(stored).getInt(checksumOffset)) {
             throw new IOException("The record's checksum differs");
         }
-        CodedInputStream input = UnsafeByteOperations.unsafeWrap(stored, 0, checksumOffset).newCodedInput();
+        CodedInputStream input =
+                UnsafeByteOperations.unsafeWrap(stored, 0, checksumOffset).newCodedInput();
         input.enableAliasing(true);
         input.readRawVarint32();
         return LogEntryProto.parseFrom(input);

@@ -159,7 +159,9 @@ final class LeaderOperations {
     CompletableFuture<Void> handOverLeadership() {
         return member.getAppenders().stream()
                 .filter(PipelinedAppender::canTakeOver)
-                .max(Comparator.comparing(PipelinedAppender::isStable).thenComparing(PipelinedAppender::getMatchIndex))
+                .max(Comparator.comparing((PipelinedAppender appender) ->
+                                appender.getHealth().isStable())
+                        .thenComparing(PipelinedAppender::getMatchIndex))
                 .map(appender -> transferLeadership(appender.getMember().id()))
                 .orElseGet(() -> completedFuture(null));
     }

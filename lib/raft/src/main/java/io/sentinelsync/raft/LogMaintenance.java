@@ -1,12 +1,12 @@
 package io.sentinelsync.raft;
 
-import java.util.NavigableMap;
-import java.nio.file.NoSuchFileException;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
@@ -52,8 +52,8 @@ final class LogMaintenance {
                 if (appender.getSilenceNanos() < QUORUM_SILENCE_NANOS) {
                     responsiveCount++;
                     slowestFollowerIndex = Math.min(slowestFollowerIndex, appender.getMatchIndex());
-                    hasFastFollower |= appender.isSyncFast();
-                    reachable |= appender.reachesLeader();
+                    hasFastFollower |= appender.getHealth().isSyncFast();
+                    reachable |= appender.getHealth().reachesLeader();
                 }
             } else if (!isJoining && appender.isRunning() && member.getAdapter().isLeading()) {
                 // Elected in a joint configuration, Ratis keeps the removed voter's appender and cannot add it again.

@@ -18,7 +18,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -56,8 +55,6 @@ final class PipelinedAppender extends LogAppenderBase {
     private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
     private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
     private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long SLOW_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long STABILITY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MIN_CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final RatisMember member;
@@ -66,18 +63,14 @@ final class PipelinedAppender extends LogAppenderBase {
     private final RaftRpcRequestProto route;
     private final long term;
     private final InlineSerialExecutor executor;
+    private final RemovalGate removalGate;
+    private final FollowerHealth health = new FollowerHealth();
     private volatile boolean running;
-    private volatile boolean followerCanLead;
-    private volatile boolean syncFast;
-    private volatile boolean followerDiskFull;
-    private volatile boolean followerReachesLeader = true;
-    private volatile long lastUnhealthyNanos = System.nanoTime();
     private volatile long purgeHoldEndNanos = System.nanoTime();
     private volatile Mode mode;
 
     // Confined to the executor.
     private RpcMethod<RaftProtocol.AppendRequest, RaftProtocol.AppendReply> windowMethod = RaftProtocol.APPEND;
-    private List<RaftPeerId> remainingVoters = List.of();
     private long nextIndex;
     private long sentCommitIndex;
     private long lastHeartbeatNanos = System.nanoTime() - HEARTBEAT_INTERVAL_NANOS;
@@ -98,6 +91,7 @@ final class PipelinedAppender extends LogAppenderBase {
                 .build();
         term = division.getInfo().getCurrentTerm();
         executor = new InlineSerialExecutor(member.getHost().pool(), member::reportFailure);
+        removalGate = new RemovalGate(member, follower.getId());
         nextIndex = division.getRaftLog().getNextIndex();
         mode = leaderState.isFollowerBootstrapping(follower) ? Mode.PROBING : Mode.STREAMING;
         // Ratis promotes a joining member only after this.
@@ -106,6 +100,10 @@ final class PipelinedAppender extends LogAppenderBase {
 
     Member getMember() {
         return target;
+    }
+
+    FollowerHealth getHealth() {
+        return health;
     }
 
     long getMatchIndex() {
@@ -119,31 +117,16 @@ final class PipelinedAppender extends LogAppenderBase {
 
     /** Returns whether the follower could become leader now without a noticeable pause. */
     boolean canTakeOver() {
-        return followerCanLead
+        return health.canLead()
                 && mode == Mode.STREAMING
                 && !isJoining()
                 && getSilenceNanos() < MAX_SILENCE_NANOS
                 && getRaftLog().getLastCommittedIndex() - getMatchIndex() < MAX_LAG_TO_LEAD;
     }
 
-    /** Returns whether the follower has had no restart, failure or slow reply for several seconds. */
-    boolean isStable() {
-        return System.nanoTime() - lastUnhealthyNanos > STABILITY_NANOS;
-    }
-
     /** Returns whether the follower receives a snapshot or replays the entries after one. */
     boolean holdsPurge() {
         return mode == Mode.SNAPSHOTTING || System.nanoTime() - purgeHoldEndNanos < 0;
-    }
-
-    /** Returns whether calls from the follower's node reach this node, as calls from gateways must. */
-    boolean reachesLeader() {
-        return followerReachesLeader;
-    }
-
-    /** Returns whether the follower acknowledged its latest entries quickly. */
-    boolean isSyncFast() {
-        return syncFast;
     }
 
     long getSilenceNanos() {
@@ -250,7 +233,7 @@ final class PipelinedAppender extends LogAppenderBase {
         try {
             while (previous != null && entries.size() < maxCount && byteCount < MAX_REQUEST_BYTES) {
                 LogEntryProto entry = member.readRecord(nextIndex + entries.size());
-                if (isWithheld(entry)) {
+                if (removalGate.isWithheld(entry)) {
                     break;
                 }
                 entries.add(entry);
@@ -279,27 +262,6 @@ final class PipelinedAppender extends LogAppenderBase {
         return true;
     }
 
-    /**
-     * Returns whether the next {@code entry} must wait for a majority of the voters that remain after this follower's removal.
-     * Ratis does not let a leaving member campaign, so with the best log it would refuse all candidates forever.
-     */
-    private boolean isWithheld(LogEntryProto entry) {
-        if (entry.hasConfigurationEntry()) {
-            List<RaftPeerId> voters = entry.getConfigurationEntry().getPeersList().stream()
-                    .map(peer -> RaftPeerId.valueOf(peer.getId()))
-                    .toList();
-            remainingVoters = voters.contains(getFollowerId()) ? List.of() : voters;
-        }
-        if (remainingVoters.isEmpty() || entry.getIndex() <= getRaftLog().getLastCommittedIndex()) {
-            return false;
-        }
-        long followerCopyCount = member.getAppenders().stream()
-                .filter(other ->
-                        remainingVoters.contains(other.getFollowerId()) && other.getMatchIndex() >= entry.getIndex())
-                .count();
-        return followerCopyCount < remainingVoters.size() / 2;
-    }
-
     private void sendInWindow(
             RpcMethod<RaftProtocol.AppendRequest, RaftProtocol.AppendReply> method,
             EntryId previous,
@@ -316,7 +278,7 @@ final class PipelinedAppender extends LogAppenderBase {
             windowBytes -= byteCount;
             if (reply == null) {
                 // A probe at the end of the log needs no snapshot, which a follower with a full disk would refuse.
-                restartProbing(followerDiskFull ? Long.MAX_VALUE : nextIndex);
+                restartProbing(health.isDiskFull() ? Long.MAX_VALUE : nextIndex);
                 awaitingTick = true;
             } else if (reply.getResult() == AppendResult.INCONSISTENCY) {
                 restartProbing(reply.getNextIndex());
@@ -374,12 +336,8 @@ final class PipelinedAppender extends LogAppenderBase {
                 .rpc()
                 .call(target.address(), method, request, durable ? APPEND_TIMEOUT : HEARTBEAT_TIMEOUT)
                 .whenComplete((reply, failure) -> {
-                    AppendEntriesReplyProto accepted = recordReply(reply, sentNanos);
-                    if (durable) {
-                        syncFast = System.nanoTime() - sentNanos < SLOW_REPLY_NANOS;
-                        followerDiskFull =
-                                failure != null && ServiceException.hasCode(failure, RaftError.LOG_DISK_FULL);
-                    }
+                    health.recordOutcome(request, sentNanos, reply, failure);
+                    AppendEntriesReplyProto accepted = acceptReply(reply);
                     executor.execute(false, () -> {
                         if (requestGeneration == generation && isRunning()) {
                             onReply.accept(accepted);
@@ -389,13 +347,8 @@ final class PipelinedAppender extends LogAppenderBase {
                 });
     }
 
-    /** Updates the follower's health and returns the reply's body if the follower accepts this leader. */
-    private @Nullable AppendEntriesReplyProto recordReply(RaftProtocol.@Nullable AppendReply reply, long sentNanos) {
-        long nowNanos = System.nanoTime();
-        followerCanLead = reply != null && reply.canLead();
-        if (!followerCanLead || nowNanos - sentNanos > SLOW_REPLY_NANOS) {
-            lastUnhealthyNanos = nowNanos;
-        }
+    /** Returns the reply's body if the follower accepts this leader. */
+    private @Nullable AppendEntriesReplyProto acceptReply(RaftProtocol.@Nullable AppendReply reply) {
         if (reply == null) {
             return null;
         }
@@ -404,7 +357,6 @@ final class PipelinedAppender extends LogAppenderBase {
             return null;
         }
         getFollower().updateLastRpcResponseTime();
-        followerReachesLeader = reply.reachesLeader();
         return reply.body();
     }
 
@@ -422,7 +374,7 @@ final class PipelinedAppender extends LogAppenderBase {
 
     private void restartProbing(long followerNextIndex) {
         generation++;
-        remainingVoters = List.of();
+        removalGate.reset();
         mode = Mode.PROBING;
         windowRequests = 0;
         windowEntries = 0;

@@ -11,6 +11,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes Raft messages to a node's logs and gives them one timer and one thread pool. */
 final class RatisHost implements RaftHost {
+    /** {@link Rpc#register}, or a wrapper that intercepts the messages. */
+    interface HandlerRegistry {
+        <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+    }
+
     private static final long TICK_MILLIS = 50;
     private static final double SNAPSHOT_BYTES_PER_SECOND = 100e6;
 
@@ -64,20 +71,27 @@ final class RatisHost implements RaftHost {
                 () -> RatisSettings.computeSegmentBytes(MemoryBudget.getHeapBytes(), logs.size()),
                 new CopyOnWriteArrayList<>(),
                 new AtomicBoolean(true));
-        for (var method : List.of(RaftProtocol.HEARTBEAT, RaftProtocol.APPEND, RaftProtocol.APPEND_BULK)) {
-            rpc.register(method, request -> getLog(request.header()).handleAppend(request));
-        }
-        rpc.register(RaftProtocol.VOTE, request -> getLog(request.header()).handleVote(request));
-        rpc.register(
-                RaftProtocol.START_ELECTION, request -> getLog(request.header()).handleElection(request));
-        rpc.register(
-                RaftProtocol.WRITE_CHUNK, request -> getLog(request.header()).handleChunk(request));
-        rpc.register(
-                RaftProtocol.INSTALL_SNAPSHOT,
-                request -> getLog(request.header()).handleInstall(request));
-        rpc.register(RaftProtocol.PROBE, this::handleProbe);
+        registerHandlers(rpc::register);
         PeriodicTasks.scheduleTask(
                 timer, () -> listOpenLogs().forEach(RatisLog::onTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    void registerHandlers(HandlerRegistry registry) {
+        for (var method : List.of(RaftProtocol.HEARTBEAT, RaftProtocol.APPEND, RaftProtocol.APPEND_BULK)) {
+            registry.register(method, request -> getDispatcher(request.header()).handleAppend(request));
+        }
+        registry.register(
+                RaftProtocol.VOTE, request -> getDispatcher(request.header()).handleVote(request));
+        registry.register(
+                RaftProtocol.START_ELECTION,
+                request -> getDispatcher(request.header()).handleElection(request));
+        registry.register(
+                RaftProtocol.WRITE_CHUNK,
+                request -> getDispatcher(request.header()).handleChunk(request));
+        registry.register(
+                RaftProtocol.INSTALL_SNAPSHOT,
+                request -> getDispatcher(request.header()).handleInstall(request));
+        registry.register(RaftProtocol.PROBE, this::handleProbe);
     }
 
     @Override
@@ -176,7 +190,7 @@ final class RatisHost implements RaftHost {
         return log == null || log.isClosed() ? null : log;
     }
 
-    private RatisLog getLog(RaftProtocol.Header header) {
+    private MessageDispatcher getDispatcher(RaftProtocol.Header header) {
         RatisLog log = findOpenLog(header.groupId());
         if (log == null) {
             throw new ServiceException(
@@ -184,6 +198,6 @@ final class RatisHost implements RaftHost {
                     "group=%x is not open on nodeId=%s."
                             .formatted(header.groupId(), context.self().id()));
         }
-        return log;
+        return log.getDispatcher();
     }
 }

@@ -1,0 +1,121 @@
+package io.sentinelsync.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.util.function.CheckedRunnable;
+
+/** Checks that a message is for this log, and passes it to the running member in order. Thread-safe. */
+final class MessageDispatcher {
+    private final GroupContext group;
+    private final MemberLifecycle lifecycle;
+    private final MemberExecutor executor;
+    private final MemberSupervisor supervisor;
+    private final SnapshotReceiver receiver;
+
+    /** Separate from {@code executor}, so that heartbeats do not wait while a snapshot is written. */
+    private final MemberExecutor chunkExecutor;
+
+    MessageDispatcher(
+            GroupContext group, MemberLifecycle lifecycle, MemberExecutor executor, MemberSupervisor supervisor) {
+        this.group = group;
+        this.lifecycle = lifecycle;
+        this.executor = executor;
+        this.supervisor = supervisor;
+        receiver = new SnapshotReceiver(group.getDirectory());
+        chunkExecutor = new MemberExecutor(group, lifecycle);
+    }
+
+    CompletableFuture<RaftProtocol.AppendReply> handleAppend(RaftProtocol.AppendRequest request) {
+        InboundHandler handler = admitMessage(request.header()).getInboundHandler();
+        boolean mayBlock = handler.mayBlock(request);
+        if (!group.getStateMachine().hasDiskSpace() && handler.needsDiskSpace(request)) {
+            return failedFuture(createDiskFullError());
+        }
+        return executor.callMember(mayBlock, member -> {
+            member.getInboundHandler().updateEvidence(request);
+            if (member.getInboundHandler().hasDiverged(request.body())) {
+                executor.runLifecycleStep(() -> supervisor.discardDivergedLog(member));
+                throw executor.createRecoveringError();
+            }
+            return member.getInboundHandler().handleAppend(request);
+        });
+    }
+
+    CompletableFuture<RaftProtocol.VoteReply> handleVote(RaftProtocol.VoteRequest request) {
+        admitMessage(request.header());
+        return executor.callMember(
+                true, member -> completedFuture(member.getInboundHandler().handleVote(request.body())));
+    }
+
+    CompletableFuture<StartLeaderElectionReplyProto> handleElection(RaftProtocol.ElectionRequest request) {
+        admitMessage(request.header());
+        return executor.callMember(true, member -> {
+            member.deferCampaign(Duration.ZERO);
+            return completedFuture(member.getDivision().getRaftServer().startLeaderElection(request.body()));
+        });
+    }
+
+    CompletableFuture<Boolean> handleChunk(RaftProtocol.SnapshotChunk chunk) {
+        admitMessage(chunk.header());
+        return runSnapshotStep(() -> {
+            if (!group.getStateMachine().hasDiskSpace()) {
+                receiver.discardTransfer();
+                throw createDiskFullError();
+            }
+            receiver.writeChunk(chunk);
+        });
+    }
+
+    CompletableFuture<Boolean> handleInstall(RaftProtocol.InstallRequest request) {
+        admitMessage(request.header());
+        return runSnapshotStep(() -> receiver.finishTransfer(
+                request,
+                files -> executor.runLifecycleStep(() -> installSnapshot(request, files))
+                        .join()));
+    }
+
+    private CompletableFuture<Boolean> runSnapshotStep(CheckedRunnable<IOException> step) {
+        return chunkExecutor.callMember(true, member -> {
+            try {
+                step.run();
+            } catch (IOException e) {
+                group.reportFatalError(e);
+                throw e;
+            }
+            return completedFuture(true);
+        });
+    }
+
+    private void installSnapshot(RaftProtocol.InstallRequest request, Path files) throws IOException {
+        RatisMember member = lifecycle.getMember();
+        // A log that reaches the snapshot's last entry may hold acknowledged entries after it, so it must stay.
+        if (member != null
+                && member.isRunning()
+                && request.leaderTerm() == member.getDivision().getInfo().getCurrentTerm()
+                && member.getLastEntry().precedes(request.lastEntry())) {
+            lifecycle.installSnapshot(request, files);
+        }
+    }
+
+    private RatisMember admitMessage(RaftProtocol.Header header) {
+        long lineage = lifecycle.getFixedLineage();
+        if (!header.receiver().equals(group.getHost().self().id()) || (lineage != 0 && lineage != header.lineage())) {
+            throw new ServiceException(
+                    RaftError.LOG_LINEAGE_MISMATCH,
+                    "The message %s is not for %s with lineage=%d.".formatted(header, group, lineage));
+        }
+        supervisor.recordContact(header.sender());
+        return executor.getRunningMember();
+    }
+
+    private ServiceException createDiskFullError() {
+        return new ServiceException(RaftError.LOG_DISK_FULL, "The disk of %s is nearly full.".formatted(group));
+    }
+}
