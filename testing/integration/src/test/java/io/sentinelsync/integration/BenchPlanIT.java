@@ -52,13 +52,14 @@ class BenchPlanIT {
                 "previous", Path.of(runProcess(build).getOutput(0).strip()));
         startPlan("""
                 - {addresses: 127.0.0.1, roles: [service, voter, generator]}
-                - {addresses: localhost, roles: [gateway, router, commit_log, generator]}
+                - {addresses: localhost, roles: [gateway, router, commit_log, generator, load_balancer, load_balancer]}
                 """, "", true);
 
         JsonNode report = runAndMerge();
 
         assertThat(report.at("/serviceStatus/nodes").findValuesAsText("zone"))
                 .containsExactlyInAnyOrderElementsOf(HOSTS);
+        assertThat(directory.resolve("the plan/127.0.0.1/commands.sh")).content().contains("--load-balancer=localhost:");
         String pid = runScript("localhost", "status", "gateway-1")
                 .getOutput(0)
                 .replaceFirst("gateway-1", "")

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param simulatorNodes empty if the source is MongoDB
  * @param gateways the nodes of {@code endpoints}; empty for another server
+ * @param loadBalancers if empty, a generator starts the load balancers that its workload needs
  * @param commitLogRelay the {@link CommitLogRelay}; without one, each reader opens a cursor on MongoDB
  */
 public record Target(
@@ -41,6 +42,7 @@ public record Target(
         List<SimulatorConfig.Node> simulatorNodes,
         List<SyncEndpoint> endpoints,
         List<ClusterDescriptor.ServiceNode> gateways,
+        List<Address> loadBalancers,
         String signingKey,
         @Nullable Address commitLogRelay) {
     static final String APPLICATION_NAME = "bench";
@@ -49,7 +51,8 @@ public record Target(
     public static final List<String> RECORDED_FIELDS = List.of(
             DocumentGenerator.OWNER_FIELD, DocumentGenerator.VERSION_FIELD, Memberships.TARGET_FIELD, WriteTags.FIELD);
 
-    public static Target fromDescriptor(ClusterDescriptor cluster, @Nullable Address commitLogRelay) {
+    public static Target fromDescriptor(
+            ClusterDescriptor cluster, List<Address> loadBalancers, @Nullable Address commitLogRelay) {
         List<ClusterDescriptor.ServiceNode> gateways = cluster.nodes().stream()
                 .filter(node -> node.syncUrl() != null && !node.syncUrl().isEmpty())
                 .toList();
@@ -63,6 +66,7 @@ public record Target(
                         .map(node -> new SyncEndpoint(node.id().value(), URI.create(node.syncUrl()), true))
                         .toList(),
                 gateways,
+                loadBalancers,
                 cluster.signingKey(),
                 commitLogRelay);
     }

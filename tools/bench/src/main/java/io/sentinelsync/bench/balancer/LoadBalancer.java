@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.core.DaemonThreads;
@@ -23,9 +22,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,8 +35,6 @@ public final class LoadBalancer implements AutoCloseable {
     public static final int MAX_STREAM_COUNT = 7500;
 
     private static final Logger LOG = LoggerFactory.getLogger(LoadBalancer.class);
-    private static final String CONFIG_NAME = "haproxy.cfg";
-    private static final String SCRIPT_NAME = "haproxy-failover.lua";
 
     /** Ends HAProxy when its standard input closes, which also happens if this JVM is killed. The shell that waits for
      * that is no child of the master, which would not exit before it. */
@@ -60,8 +54,7 @@ public final class LoadBalancer implements AutoCloseable {
     /**
      * Returns once the port accepts connections. The program is {@code $HAPROXY}, or else haproxy on PATH.
      *
-     * @param tls the certificate for clients and the authority of the nodes. With it, only addresses and paths differ from
-     *     the shipped file, and the user unless this process runs as root
+     * @param tls the certificate for clients and the authority of the nodes
      */
     public LoadBalancer(List<ServiceNode> nodes, @Nullable TlsFiles tls) {
         this.tls = tls;
@@ -69,14 +62,14 @@ public final class LoadBalancer implements AutoCloseable {
             directory = Files.createTempDirectory("haproxy");
             // A worker that runs as another user must reach the sockets in this directory.
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
-            Files.writeString(directory.resolve(SCRIPT_NAME), readResource(SCRIPT_NAME));
+            Files.writeString(directory.resolve(LoadBalancerConfig.SCRIPT_NAME), LoadBalancerConfig.readScript());
             if (tls != null) {
                 Files.copy(requireNonNull(tls.authority()), directory.resolve("sentinel-sync-ca.crt"));
                 Files.writeString(
                         Files.move(Files.createTempFile(directory, "sync", ".pem"), directory.resolve("sync.pem")),
                         Files.readString(tls.certificate()) + Files.readString(tls.key()));
             }
-            Path configFile = Files.writeString(directory.resolve(CONFIG_NAME), createConfig(nodes));
+            Path configFile = Files.writeString(directory.resolve(LoadBalancerConfig.CONFIG_NAME), createConfig(nodes));
             process = new ProcessBuilder("sh", "-c", LAUNCH_SCRIPT, "sh", configFile.toString())
                     .redirectErrorStream(true)
                     .start();
@@ -115,41 +108,9 @@ public final class LoadBalancer implements AutoCloseable {
         }
     }
 
-    private static String readResource(String name) throws IOException {
-        return Resources.toString(Resources.getResource(LoadBalancer.class, name), UTF_8);
-    }
-
     private String createConfig(List<ServiceNode> nodes) throws IOException {
-        String config = readResource(CONFIG_NAME)
-                .replaceAll("/(etc|run)/haproxy", Matcher.quoteReplacement(directory.toString()))
-                .replace("bind :443", "bind " + getUrl().getAuthority());
-        if (tls == null || !System.getProperty("user.name").equals("root")) {
-            config = config.replaceAll(" (user|group) haproxy", "");
-        }
-        if (tls == null) {
-            // The resolvers would not find a host that only /etc/hosts names.
-            config = "global\nnbthread 1\n"
-                    + config.replaceAll(
-                            "default-server (ssl|resolvers) .*| ssl crt .*| check-ssl|parse-resolv-conf", "");
-        }
-        return config.lines()
-                .map(String::strip)
-                .filter(line -> !line.matches("server sync-[12] .*"))
-                .flatMap(line -> line.startsWith("server sync-0 ")
-                        ? nodes.stream().map(node -> adaptServerLine(line, node))
-                        : Stream.of(line))
-                .collect(Collectors.joining("\n", "", "\n"));
-    }
-
-    private String adaptServerLine(String line, ServiceNode node) {
-        URI adminUrl = URI.create(node.adminUrl());
-        // A planned run has TLS on the admin port only. A check carries no secret.
-        String checkOptions = tls == null && adminUrl.getScheme().equals("https") ? " check-ssl verify none" : "";
-        return line.replace("port 8081", "port " + adminUrl.getPort() + checkOptions)
-                .replace(
-                        "sync-0.internal.example:8080",
-                        URI.create(node.syncUrl()).getAuthority())
-                .replace("sync-0", node.id().value());
+        return new LoadBalancerConfig(getUrl().getAuthority(), directory.toString(), directory.toString(), tls != null)
+                .formatConfig(nodes);
     }
 
     private void waitUntilListening() throws IOException {

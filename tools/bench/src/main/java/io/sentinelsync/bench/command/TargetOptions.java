@@ -4,6 +4,8 @@ import io.sentinelsync.bench.run.BenchSettings;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.localcluster.ClusterDescriptor;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,8 +27,15 @@ final class TargetOptions {
             description = "The `bench commit-log` that serves MongoDB's commit order.")
     private @Nullable Address commitLogRelay;
 
+    @Option(
+            names = "--load-balancer",
+            paramLabel = "HOST:PORT",
+            converter = AddressConverter.class,
+            description = "A running load balancer, for a workload with load_balancer. Repeatable.")
+    private List<Address> loadBalancers = new ArrayList<>();
+
     BenchSettings applyTo(BenchSettings settings) {
-        settings.setCommitLogRelay(commitLogRelay);
+        settings.setCommitLogRelay(commitLogRelay).setLoadBalancers(loadBalancers);
         if (clusterFile != null) {
             settings.setRunningCluster(ClusterDescriptor.readFile(clusterFile));
         }

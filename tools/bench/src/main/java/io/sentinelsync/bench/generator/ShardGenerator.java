@@ -30,10 +30,12 @@ import io.sentinelsync.bench.workload.Scope;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.Workload.InitialState;
 import io.sentinelsync.core.ServiceException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Drives and checks one shard in this process. */
 public final class ShardGenerator implements Generator {
@@ -76,20 +78,23 @@ public final class ShardGenerator implements Generator {
         backend = new Backend(fleet, shard, writer);
         tablets = new TabletGroup(
                 fleet,
-                workload.client().usesLoadBalancer() ? startLoadBalancers(target) : target.endpoints(),
+                workload.client().usesLoadBalancer() ? findOrStartLoadBalancers(target) : target.endpoints(),
                 target.createTokenSource(),
                 plan.threadCount(),
                 measurements,
                 checkerLoop::addObservation);
     }
 
-    private List<SyncEndpoint> startLoadBalancers(Target target) {
-        while (loadBalancers.size() * LoadBalancer.MAX_STREAM_COUNT
-                < shard.tablets().size()) {
+    private List<SyncEndpoint> findOrStartLoadBalancers(Target target) {
+        while (target.loadBalancers().isEmpty()
+                && loadBalancers.size() * LoadBalancer.MAX_STREAM_COUNT
+                        < shard.tablets().size()) {
             loadBalancers.add(new LoadBalancer(target.gateways()));
         }
-        return loadBalancers.stream()
-                .map(loadBalancer -> new SyncEndpoint("load-balancer", loadBalancer.getUrl(), true))
+        return Stream.concat(
+                        target.loadBalancers().stream().map(address -> URI.create("http://" + address)),
+                        loadBalancers.stream().map(LoadBalancer::getUrl))
+                .map(url -> new SyncEndpoint("load-balancer", url, true))
                 .toList();
     }
 

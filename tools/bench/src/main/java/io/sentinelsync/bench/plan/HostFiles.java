@@ -21,6 +21,7 @@ final class HostFiles {
 
     static final String SERVICE_LAUNCHER = "\"$SERVICE_LAUNCHER\"";
     static final String MONGOD = "\"$MONGOD\"";
+    static final String HAPROXY = "\"$HAPROXY\"";
 
     final Host host;
     final Path directory;

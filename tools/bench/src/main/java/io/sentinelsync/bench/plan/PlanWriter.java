@@ -10,6 +10,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.io.MoreFiles;
 import io.sentinelsync.admin.CertificateAuthority;
 import io.sentinelsync.bench.BenchError;
+import io.sentinelsync.bench.balancer.LoadBalancerConfig;
 import io.sentinelsync.bench.workload.Host;
 import io.sentinelsync.bench.workload.Host.Role;
 import io.sentinelsync.bench.workload.Workload;
@@ -77,10 +78,11 @@ public final class PlanWriter {
                 : SourcePlan.addSimulator(hostsByRole, workload);
         ClusterDescriptor cluster = addServiceNodes(
                 ClusterFiles.createDescriptor(source.uri(), SourcePlan.DATABASE, source.controlNodes()), workload);
+        List<String> loadBalancerOptions = addLoadBalancers(cluster);
         List<String> lines = new ArrayList<>();
         for (HostFiles host : hosts) {
             int machineIndex = hostsByRole.get(Role.GENERATOR).indexOf(host);
-            host.writeScripts(listOptions(source, machineIndex));
+            host.writeScripts(listOptions(source, loadBalancerOptions, machineIndex));
             Files.writeString(host.directory.resolve(WORKLOAD_FILE_NAME), workloadFile.text());
             List<String> names = new ArrayList<>(host.listProcessNames());
             if (machineIndex >= 0) {
@@ -92,7 +94,8 @@ public final class PlanWriter {
         return lines;
     }
 
-    private Map<String, List<String>> listOptions(SourcePlan source, int machineIndex) {
+    private Map<String, List<String>> listOptions(
+            SourcePlan source, List<String> loadBalancerOptions, int machineIndex) {
         return ImmutableMap.of(
                 "workload_options",
                 concatWords(
@@ -101,7 +104,7 @@ public final class PlanWriter {
                 "target_options",
                 concatWords(
                         List.of("--cluster", HostFiles.formatPath(ClusterDescriptor.FILE_NAME)),
-                        source.commitLogOptions()),
+                        concatWords(source.commitLogOptions(), loadBalancerOptions)),
                 "machine_options",
                 machineIndex < 0
                         ? List.of()
@@ -159,6 +162,23 @@ public final class PlanWriter {
             cluster = ClusterFiles.addToDescriptor(cluster, config);
         }
         return cluster.withAdminAuthority(Files.readString(authorityDirectory.resolve("ca.crt")));
+    }
+
+    /** Returns the options that name the load balancers to a generator. */
+    private List<String> addLoadBalancers(ClusterDescriptor cluster) throws IOException {
+        List<String> options = new ArrayList<>();
+        for (HostFiles host : hostsByRole.get(Role.LOAD_BALANCER)) {
+            String name = "load-balancer-" + (options.size() + 1);
+            String address = host.allocateAddress().toString();
+            // host.sh sets both variables, and HAProxy expands them.
+            var config = new LoadBalancerConfig(address, "\"$PLAN_DIRECTORY\"", "\"$PLANNED_PROCESS\"", false);
+            Files.createDirectories(host.directory);
+            Files.writeString(host.directory.resolve(LoadBalancerConfig.SCRIPT_NAME), LoadBalancerConfig.readScript());
+            Files.writeString(host.directory.resolve(name + ".cfg"), config.formatConfig(cluster.nodes()));
+            host.addProcess(name, List.of(HostFiles.HAPROXY, "-db", "-f", HostFiles.formatPath(name + ".cfg")));
+            options.add("--load-balancer=" + address);
+        }
+        return options;
     }
 
     private List<PlannedNode> allocateNodes(Role role, String idPrefix) {

@@ -50,6 +50,7 @@ public final class BenchSettings {
     Address commitLogRelay;
 
     List<Address> mongoCpuMeters = List.of();
+    List<Address> loadBalancers = List.of();
 
     /** {@code directory} receives the logs and the data of the processes that the run starts. */
     public BenchSettings(WorkloadFile workloadFile, Path directory) {
@@ -142,6 +143,12 @@ public final class BenchSettings {
         return this;
     }
 
+    /** Makes a workload with {@code load_balancer} use these running load balancers instead of starting its own. */
+    public BenchSettings setLoadBalancers(List<Address> addresses) {
+        loadBalancers = List.copyOf(addresses);
+        return this;
+    }
+
     boolean startsCluster() {
         return runningCluster == null && syncUrls.isEmpty();
     }
@@ -154,6 +161,7 @@ public final class BenchSettings {
         checkOption(
                 runningCluster == null || (syncUrls.isEmpty() && sourceUri == null),
                 "--cluster excludes --sync-url and --source-uri.");
+        checkOption(loadBalancers.isEmpty() || runningCluster != null, "--load-balancer needs --cluster.");
         checkOption(runName == null || !startsCluster(), "--run-name needs --cluster or --sync-url.");
         if (machineCount > 1) {
             checkOption(

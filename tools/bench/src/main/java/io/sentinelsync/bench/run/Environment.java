@@ -52,7 +52,7 @@ final class Environment implements AutoCloseable {
         descriptor =
                 localCluster.map(LocalCluster::getDescriptor).or(() -> Optional.ofNullable(settings.runningCluster));
         target = descriptor
-                .map(cluster -> Target.fromDescriptor(cluster, settings.commitLogRelay))
+                .map(cluster -> Target.fromDescriptor(cluster, settings.loadBalancers, settings.commitLogRelay))
                 .orElseGet(() -> new Target(
                         requireNonNull(settings.sourceUri),
                         settings.database,
@@ -60,6 +60,7 @@ final class Environment implements AutoCloseable {
                         settings.syncUrls.stream()
                                 .map(url -> new SyncEndpoint(String.valueOf(url.getAuthority()), url, false))
                                 .toList(),
+                        List.of(),
                         List.of(),
                         settings.signingKey,
                         settings.commitLogRelay));

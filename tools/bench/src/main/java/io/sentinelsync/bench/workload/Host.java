@@ -23,7 +23,8 @@ public record Host(String address, String zone, List<Role> roles) {
         ROUTER,
         MONGODB,
         COMMIT_LOG,
-        GENERATOR
+        GENERATOR,
+        LOAD_BALANCER
     }
 
     /** Reads a hosts file. Throws INVALID_WORKLOAD with the file, line, field and cause of the first error. */

@@ -14,13 +14,13 @@ usage='Usage: host.sh COMMAND
 Environment, with absolute paths:
   LAUNCHER              bin/sentinel-sync of the build that wrote the plan. Default: sentinel-sync on PATH.
   SERVICE_LAUNCHER      The launcher of the service nodes, which can be from another build. Default: LAUNCHER.
-  MONGOD                Default: mongod on PATH.
+  MONGOD, HAPROXY       Default: mongod and haproxy on PATH.
   WORK_DIRECTORY        Holds the data. Default: work in this directory.
   LOG_DIRECTORY         Holds logs and results. Default: logs in this directory.'
 
 PLAN_DIRECTORY=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 export PLAN_DIRECTORY
-: "${LAUNCHER:=sentinel-sync}" "${SERVICE_LAUNCHER:=$LAUNCHER}" "${MONGOD:=mongod}"
+: "${LAUNCHER:=sentinel-sync}" "${SERVICE_LAUNCHER:=$LAUNCHER}" "${MONGOD:=mongod}" "${HAPROXY:=haproxy}"
 : "${WORK_DIRECTORY:=$PLAN_DIRECTORY/work}" "${LOG_DIRECTORY:=$PLAN_DIRECTORY/logs}"
 declare -a workload_options target_options machine_options process_names
 # shellcheck source=/dev/null
