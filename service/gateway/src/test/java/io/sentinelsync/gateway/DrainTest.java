@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,20 +67,6 @@ class DrainTest {
         assertThat(drained).isNotDone();
         assertThat(gateway.publishUntilAnswered(response).statusCode()).isEqualTo(200);
         drained.get();
-    }
-
-    @Test
-    void asksEachClientOnceForRebalancingAndKeepsItsStream() throws Exception {
-        gateway.service.getConnections().shedStreams(1, Duration.ZERO);
-        readNotice(stream);
-        HttpSyncStream otherStream = gateway.openStream("ben", "{}");
-        otherStream.readCheckpoint();
-
-        gateway.service.getConnections().shedStreams(2, Duration.ZERO);
-        readNotice(otherStream);
-        gateway.publishDocument("jobs", "1", "ana", "after the notice");
-
-        assertThat(stream.readLine().has("checkpoint_diff")).isTrue();
     }
 
     private static void readNotice(HttpSyncStream source) throws IOException {

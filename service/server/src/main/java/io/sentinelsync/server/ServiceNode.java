@@ -18,7 +18,6 @@ import io.sentinelsync.control.status.StatusCollector;
 import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.gateway.service.ConnectionRebalancer;
 import io.sentinelsync.gateway.service.GatewayService;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.replicator.service.HeadSampler;
@@ -136,9 +135,6 @@ public final class ServiceNode implements AutoCloseable {
         var userSampler = new UserSampler(cluster);
         userSampler.registerGateway(gateway);
         NodeReporter reporter = addService(new NodeReporter(cluster, config.createProfile(), gateway, sentinel));
-        if (gateway != null) {
-            addService(new ConnectionRebalancer(cluster, gateway, reporter::isReady));
-        }
         addService(() -> CompletableFuture.allOf(
                         cluster.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
                 .join());

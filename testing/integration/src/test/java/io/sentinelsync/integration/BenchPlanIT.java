@@ -59,7 +59,9 @@ class BenchPlanIT {
 
         assertThat(report.at("/serviceStatus/nodes").findValuesAsText("zone"))
                 .containsExactlyInAnyOrderElementsOf(HOSTS);
-        assertThat(directory.resolve("the plan/127.0.0.1/commands.sh")).content().contains("--load-balancer=localhost:");
+        assertThat(directory.resolve("the plan/127.0.0.1/commands.sh"))
+                .content()
+                .contains("--load-balancer=localhost:");
         String pid = runScript("localhost", "status", "gateway-1")
                 .getOutput(0)
                 .replaceFirst("gateway-1", "")

@@ -188,10 +188,6 @@ public final class GatewayService implements AutoCloseable {
         return transport.connections().drainStreams();
     }
 
-    public ConnectionRegistry getConnections() {
-        return transport.connections();
-    }
-
     /** Returns figures that are at most about 100 ms old. */
     public GatewayStatistics getStatistics() {
         List<RuleSetHub.Status> statuses =

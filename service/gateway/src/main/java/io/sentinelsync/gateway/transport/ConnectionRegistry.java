@@ -1,6 +1,5 @@
 package io.sentinelsync.gateway.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -11,7 +10,6 @@ import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.EvictableSockets;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -103,24 +101,6 @@ public final class ConnectionRegistry {
         if (drain != null) {
             drain.cancel();
             drain = null;
-        }
-    }
-
-    /** Asks {@code count} clients to reconnect, evenly over {@code period}. One that ignores the notice keeps its stream. */
-    public void shedStreams(int count, Duration period) {
-        List<StreamConnection> selected = streams.stream()
-                .filter(stream -> !stream.isReconnectRequested())
-                .limit(count)
-                .toList();
-        for (int index = 0; index < selected.size(); index++) {
-            StreamConnection stream = selected.get(index);
-            stream.channel
-                    .eventLoop()
-                    .schedule(
-                            () -> stream.requestReconnect(
-                                    "The node asked the client to reconnect, because another node had fewer clients."),
-                            period.toMillis() * index / selected.size(),
-                            MILLISECONDS);
         }
     }
 

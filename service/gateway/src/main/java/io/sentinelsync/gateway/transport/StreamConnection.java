@@ -70,7 +70,6 @@ abstract class StreamConnection implements SessionOutput {
     private final long expiresAtMillis;
     private final AtomicInteger unsentBytes = new AtomicInteger();
     private volatile long progressAtNanos = System.nanoTime();
-    private volatile boolean isReconnectRequested;
     private volatile String closeCause = "The client or the network closed the connection.";
     /** Guarded by this object's monitor. */
     private @Nullable Batch queuedBatch;
@@ -190,12 +189,7 @@ abstract class StreamConnection implements SessionOutput {
     /** Makes the SDK reconnect without its retry delay, which it would apply if the server closed first. Thread-safe. */
     final void requestReconnect(String cause) {
         closeCause = cause;
-        isReconnectRequested = true;
         sendLines(List.of(new SyncLine.TokenExpiry(1)), Priority.LIVE);
-    }
-
-    final boolean isReconnectRequested() {
-        return isReconnectRequested;
     }
 
     /** Returns the time for which lines have been waiting with no write completing, or 0. Thread-safe. */

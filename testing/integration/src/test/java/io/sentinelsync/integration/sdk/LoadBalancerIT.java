@@ -15,17 +15,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -49,7 +43,7 @@ class LoadBalancerIT {
     /** Longer than the test, so that a single error or close by the server fails it. */
     private static final int ENDLESS_RETRY_DELAY_MILLIS = 3_600_000;
 
-    private static final int REBALANCED_CLIENT_COUNT = 240;
+    private static final int CONNECTING_CLIENT_COUNT = 240;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private static Path directory;
@@ -156,46 +150,26 @@ class LoadBalancerIT {
     /** Runs last, because its streams stay open. */
     @Test
     @Order(Integer.MAX_VALUE)
-    void movesClientsToNodeThatReturns() {
-        NodeId node = cluster.getDescriptor().nodes().get(2).id();
+    void servesClientsThatConnectWhileNodeCrashes() {
         cluster.waitUntilServing(Duration.ofMinutes(2));
-        cluster.killNode(node);
-        ExecutorService threads = Executors.newCachedThreadPool();
-        try {
-            HttpClient client = HttpClient.newHttpClient();
-            Map<Integer, String> nodesByClient = new ConcurrentHashMap<>();
-            for (int index = 0; index < REBALANCED_CLIENT_COUNT; index++) {
-                int clientIndex = index;
-                threads.submit(() -> followNotices(client, nodeId -> nodesByClient.put(clientIndex, nodeId)));
-            }
-            await().atMost(NodeScript.TIMEOUT).until(() -> nodesByClient.size() == REBALANCED_CLIENT_COUNT);
-
-            restartNode(node);
-
-            await().atMost(Duration.ofMinutes(2))
-                    .until(() -> Collections.frequency(nodesByClient.values(), node.value()) >= 10);
-        } finally {
-            threads.shutdownNow();
-        }
-    }
-
-    /** Reconnects on a notice and on nothing else. Returns false once a stream has ended without one. */
-    private boolean followNotices(HttpClient client, Consumer<String> onConnected)
-            throws IOException, InterruptedException {
+        HttpClient client = HttpClient.newHttpClient();
         HttpRequest request = HttpRequest.newBuilder(loadBalancer.getUrl().resolve("/sync/stream"))
                 .version(HttpClient.Version.HTTP_1_1)
-                .header("Authorization", "Token " + example.issueToken(userId))
                 .POST(HttpRequest.BodyPublishers.ofString("{}"))
                 .build();
-        boolean hasNotice = true;
-        while (hasNotice) {
-            HttpResponse<Stream<String>> response = client.send(request, HttpResponse.BodyHandlers.ofLines());
-            response.headers().firstValue(LoadBalancer.NODE_HEADER).ifPresent(onConnected);
-            try (Stream<String> lines = response.body()) {
-                hasNotice = lines.anyMatch("{\"token_expires_in\":1}"::equals);
-            }
-        }
-        return false;
+        cluster.killNode(cluster.getDescriptor().nodes().get(2).id());
+
+        var responses = IntStream.range(0, CONNECTING_CLIENT_COUNT)
+                .mapToObj(index -> client.sendAsync(
+                        HttpRequest.newBuilder(request, (name, value) -> true)
+                                .header("Authorization", "Token " + example.issueToken(userId))
+                                .build(),
+                        HttpResponse.BodyHandlers.ofInputStream()))
+                .toList();
+
+        assertThat(responses)
+                .allSatisfy(response ->
+                        assertThat(response).succeedsWithin(NodeScript.TIMEOUT).returns(200, HttpResponse::statusCode));
     }
 
     private SdkTablet startTablet(SdkTablet.Options options) throws IOException {
