@@ -1,7 +1,7 @@
 package io.sentinelsync.raft;
 
+import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts an election a fixed time after the leader falls silent, once a pre-vote shows that a majority has lost the leader
+ * Starts an election a fixed time after the leader falls silent, or as soon as its connections have closed, once a pre-vote shows that a majority has lost the leader
  * too. Ratis's own timer samples once per random timeout, so it needs up to twice as long, and lets two followers split the
  * vote. It takes over after a second, or after an election has failed. Thread-safe; the monitor is never held during a call to Ratis.
  */
@@ -28,7 +28,7 @@ final class ElectionTimer {
     private static final int FALLBACK_TICKS = 20;
     private static final int PRE_VOTE_VALIDITY_TICKS = 4;
 
-    private record Leader(RaftPeerId id, long term) {}
+    private record Leader(RaftPeerId id, Address address, long term) {}
 
     private final RatisMember member;
     private final RatisTransport transport;
@@ -44,10 +44,10 @@ final class ElectionTimer {
         this.transport = transport;
     }
 
-    synchronized void recordLeaderMessage(NodeId leaderId, long term) {
+    synchronized void recordLeaderMessage(Member leader, long term) {
         Leader known = lastLeader;
         if (known == null || known.term() != term) {
-            lastLeader = new Leader(RatisPeers.toPeerId(leaderId), term);
+            lastLeader = new Leader(RatisPeers.toPeerId(leader.id()), leader.address(), term);
         }
         silentTicks.set(0);
         deferredUntilTick = 0;
@@ -55,7 +55,20 @@ final class ElectionTimer {
     }
 
     /**
-     * Returns whether a pre-vote that Ratis has granted stands. Of two concurrent candidates only one proceeds: one that has
+     * Returns whether a pre-vote that Ratis has refused is granted nevertheless. Ratis trusts its leader for 250 ms after
+     * the last message, even if that leader's process has exited.
+     */
+    boolean overridesRefusal(RaftPeerId candidate, EntryId candidateEntry) {
+        Leader leader = lastLeader;
+        return leader != null
+                && isDisconnected(leader)
+                && isActive()
+                && listFollowers(leader.id()).contains(candidate)
+                && !candidateEntry.precedes(member.getLastEntry());
+    }
+
+    /**
+     * Returns whether a granted pre-vote stands. Of two concurrent candidates only one proceeds: one that has
      * won refuses the other, and otherwise the later turn defers to the earlier.
      */
     boolean admitPreVote(RaftPeerId candidate) {
@@ -65,7 +78,7 @@ final class ElectionTimer {
                 < followers.indexOf(member.getDivision().getId());
         synchronized (this) {
             if (isEarlier) {
-                deferredUntilTick = silentTicks.get() + PRE_VOTE_VALIDITY_TICKS;
+                deferredUntilTick = Math.max(SILENT_TICKS, silentTicks.get()) + PRE_VOTE_VALIDITY_TICKS;
             }
             return !hasWonPreVote();
         }
@@ -82,8 +95,9 @@ final class ElectionTimer {
 
     /** Counts ticks instead of time, so that a pause of this process is not taken for the leader's silence. */
     void onTick() {
-        int overdueTicks = silentTicks.incrementAndGet() - SILENT_TICKS;
         Leader leader = lastLeader;
+        int minTicks = leader != null && isDisconnected(leader) ? SILENT_TICKS : 0;
+        int overdueTicks = silentTicks.updateAndGet(ticks -> Math.max(minTicks, ticks + 1)) - SILENT_TICKS;
         if (overdueTicks < 0 || leader == null || !isActive()) {
             return;
         }
@@ -105,6 +119,10 @@ final class ElectionTimer {
                         }
                     }));
         }
+    }
+
+    private boolean isDisconnected(Leader leader) {
+        return member.getHost().rpc().isDisconnected(leader.address());
     }
 
     private synchronized boolean isDeferred() {

@@ -109,7 +109,7 @@ final class InboundHandler {
             }
             member.getElectionTimer()
                     .recordLeaderMessage(
-                            request.header().sender().id(), request.body().getLeaderTerm());
+                            request.header().sender(), request.body().getLeaderTerm());
             group.setUnverified(request.unverified());
             member.setReplicatedIndex(request.replicatedIndex());
         }
@@ -156,11 +156,13 @@ final class InboundHandler {
                 .clearShouldShutdown()
                 .build();
         RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
-        if (request.getPreVote()
-                && reply.getServerReply().getSuccess()
-                && !member.getElectionTimer().admitPreVote(candidate)) {
+        if (request.getPreVote()) {
+            ElectionTimer timer = member.getElectionTimer();
+            boolean isGranted =
+                    (reply.getServerReply().getSuccess() || timer.overridesRefusal(candidate, candidateEntry))
+                            && timer.admitPreVote(candidate);
             reply = reply.toBuilder()
-                    .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
+                    .setServerReply(reply.getServerReply().toBuilder().setSuccess(isGranted))
                     .build();
         }
         return new RaftProtocol.VoteReply(group.isUnverified(), reply);

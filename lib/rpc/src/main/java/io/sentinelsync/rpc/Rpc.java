@@ -37,6 +37,7 @@ public final class Rpc implements AutoCloseable {
 
     private final MethodRegistry registry = new MethodRegistry();
     private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+    private final Map<Address, Integer> inboundConnectionCounts = new ConcurrentHashMap<>();
     private final Map<Lane, EventLoop> localLoops = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong();
     private final PeerLocations locations = new PeerLocations();
@@ -99,6 +100,14 @@ public final class Rpc implements AutoCloseable {
     /** Exchanges no more messages with a peer whose release does not support the level that {@code level} returns. */
     public void setRequiredFeatureLevel(IntSupplier level) {
         handshake.setRequiredFeatureLevel(level);
+    }
+
+    /**
+     * Returns whether {@code peer} has connected to this node before and has no connection to it now. The kernel closes
+     * the sockets of a process that exits, so this detects a crash without a timeout.
+     */
+    public boolean isDisconnected(Address peer) {
+        return inboundConnectionCounts.getOrDefault(peer, 1) == 0;
     }
 
     /** Sets or replaces the handler of {@code method}. */
@@ -220,6 +229,9 @@ public final class Rpc implements AutoCloseable {
 
     private void recordPeerProcess(Channel channel, Greeting greeting) {
         locations.recordOrigin(channel, greeting);
+        inboundConnectionCounts.merge(greeting.advertisedAddress(), 1, Integer::sum);
+        channel.closeFuture()
+                .addListener(closed -> inboundConnectionCounts.merge(greeting.advertisedAddress(), -1, Integer::sum));
         for (Lane lane : Lane.values()) {
             OutboundConnection connection = connections.get(new Route(greeting.advertisedAddress(), lane));
             if (connection != null) {

@@ -2,6 +2,7 @@ package io.sentinelsync.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
@@ -39,6 +40,18 @@ class RpcTest {
         new Random(1).nextBytes(payload);
 
         assertThat(callEcho(client, Bytes.wrap(payload)).toArray()).isEqualTo(payload);
+    }
+
+    @Test
+    void reportsPeerAsDisconnectedOnlyAfterItsConnectionsHaveClosed() {
+        server.register(ECHO, CompletableFuture::completedFuture);
+        assertThat(server.isDisconnected(client.getAddress())).isFalse();
+        callEcho(client, Bytes.EMPTY);
+        assertThat(server.isDisconnected(client.getAddress())).isFalse();
+
+        client.close();
+
+        await().until(() -> server.isDisconnected(client.getAddress()));
     }
 
     @Test

@@ -37,7 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's side of one bucket feed. It moves to another member after any failure. Confined to its executor. */
 final class BucketFeedClient implements BucketFeed {
-    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(450).toNanos();
+    /** Ends just before the followers campaign, so that the feed has moved to one of them when the election ends. */
+    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+
     private static final long LIVE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long RENEWAL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
@@ -84,8 +86,6 @@ final class BucketFeedClient implements BucketFeed {
     private @Nullable StreamHead head;
     private long filterVersion;
     private boolean isLocating;
-    private boolean isProbeScheduled;
-    private long leaderHeardAtNanos = System.nanoTime();
     private boolean isUpdateScheduled;
 
     /** Timeouts since the last progress. Each extends the next, so that a slow link can deliver a large entry. */
@@ -182,6 +182,9 @@ final class BucketFeedClient implements BucketFeed {
             timeoutCount = Math.min(timeoutCount + 1, 8);
             closeSession();
         }
+        if (session != null && session.sequence > 0 && rpc.isDisconnected(session.member)) {
+            closeSession();
+        }
         if (session != null && nowNanos - session.updatedAtNanos > RENEWAL_INTERVAL_NANOS) {
             sendUpdate();
         }
@@ -189,26 +192,6 @@ final class BucketFeedClient implements BucketFeed {
             isLocating = true;
             searchMember().thenRunAsync(() -> isLocating = false, executor);
         }
-        if (!isProbeScheduled && isProbeDue(nowNanos)) {
-            probeForLeader();
-        }
-    }
-
-    private boolean isProbeDue(long nowNanos) {
-        return !isClosed
-                && LeaderSearch.isProbeDue(nowNanos - leaderHeardAtNanos, session != null && session.role.isLeader());
-    }
-
-    private void probeForLeader() {
-        searchMember();
-        isProbeScheduled = true;
-        CompletableFuture.delayedExecutor(LeaderSearch.PROBE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS, executor)
-                .execute(() -> {
-                    isProbeScheduled = false;
-                    if (isProbeDue(System.nanoTime())) {
-                        probeForLeader();
-                    }
-                });
     }
 
     /** The result also completes normally if no member responds. */
@@ -226,9 +209,7 @@ final class BucketFeedClient implements BucketFeed {
 
     private boolean shouldMoveTo(LocatedMember member) {
         return session == null
-                || (!member.address().equals(session.member)
-                        && LeaderSearch.shouldMove(
-                                session.role, System.nanoTime() - session.receivedAtNanos, member.role()));
+                || (!member.address().equals(session.member) && member.role().isBetterThan(session.role));
     }
 
     private void openSession(LocatedMember member) {
@@ -317,9 +298,6 @@ final class BucketFeedClient implements BucketFeed {
             return;
         }
         sender.role = push.role();
-        if (push.role().isLeader()) {
-            leaderHeardAtNanos = receivedAtNanos;
-        }
         sender.consumedBytes += push.entry().estimateSize();
         if (push.role().knowsLeader()) {
             liveUntilNanos = sender.receivedAtNanos + LIVE_TIMEOUT_NANOS;
