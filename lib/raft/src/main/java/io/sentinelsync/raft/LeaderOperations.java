@@ -43,9 +43,13 @@ final class LeaderOperations {
     private final AtomicBoolean transferring = new AtomicBoolean();
     private final CoalescedRead<Long> barriers = new CoalescedRead<>(this::appendBarrier);
 
+    /** Serial, because a deposed leader fails all its pending entries at once, which must not take a thread each. */
+    private final InlineSerialExecutor failureExecutor;
+
     LeaderOperations(RatisMember member, RaftServer.Division division) {
         this.member = member;
         this.division = division;
+        failureExecutor = new InlineSerialExecutor(member.getHost().pool(), member::reportFailure);
     }
 
     CompletableFuture<Bytes> appendEntry(Bytes entry) {
@@ -206,7 +210,7 @@ final class LeaderOperations {
                 // Ratis fails requests under its server lock; a callback that takes the caller's lock there could
                 // deadlock.
                 Throwable cause = reply == null ? failure : reply.getException();
-                member.getHost().pool().execute(() -> extracted.completeExceptionally(createNotLeaderError(cause)));
+                failureExecutor.execute(true, () -> extracted.completeExceptionally(createNotLeaderError(cause)));
             }
         });
         return extracted;

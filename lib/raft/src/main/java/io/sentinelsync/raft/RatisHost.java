@@ -22,9 +22,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,6 +46,10 @@ final class RatisHost implements RaftHost {
     }
 
     private static final long TICK_MILLIS = 50;
+
+    /** A log uses one or two threads, and about ten during an election or a snapshot transfer. */
+    private static final int MAX_THREAD_COUNT = 512;
+
     private static final double SNAPSHOT_BYTES_PER_SECOND = 100e6;
 
     private final Path directory;
@@ -53,20 +60,12 @@ final class RatisHost implements RaftHost {
 
     RatisHost(NodeId nodeId, Path directory, Rpc rpc, ClusterAdvisor advisor, Consumer<Throwable> onFatalError) {
         this.directory = directory;
-        // Never shut down, so that late callbacks can still run; idle threads end by themselves.
-        var pool = new ThreadPoolExecutor(
-                0,
-                Integer.MAX_VALUE,
-                10,
-                TimeUnit.SECONDS,
-                new SynchronousQueue<>(),
-                DaemonThreads.createFactory("raft-%d"));
         context = new HostContext(
                 new Member(nodeId, rpc.getAddress()),
                 rpc,
                 advisor,
                 onFatalError,
-                pool,
+                createPool(MAX_THREAD_COUNT),
                 RateLimiter.create(SNAPSHOT_BYTES_PER_SECOND),
                 () -> RatisSettings.computeSegmentBytes(MemoryBudget.getHeapBytes(), logs.size()),
                 new CopyOnWriteArrayList<>(),
@@ -74,6 +73,27 @@ final class RatisHost implements RaftHost {
         registerHandlers(rpc::register);
         PeriodicTasks.scheduleTask(
                 timer, () -> listOpenLogs().forEach(RatisLog::onTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Returns a pool that reuses an idle thread before it starts one, and queues tasks once {@code maxThreadCount} are busy.
+     * It is never shut down, so that late callbacks can still run; idle threads end by themselves.
+     */
+    static Executor createPool(int maxThreadCount) {
+        ThreadFactory threads = DaemonThreads.createFactory("raft-%d");
+        int halfCount = maxThreadCount / 2;
+        // A ThreadPoolExecutor either reuses idle threads first or has a queue, so there is one of each kind.
+        var overflow = new ThreadPoolExecutor(
+                halfCount, halfCount, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads);
+        overflow.allowCoreThreadTimeOut(true);
+        return new ThreadPoolExecutor(
+                0,
+                halfCount,
+                10,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                threads,
+                (task, pool) -> overflow.execute(task));
     }
 
     void registerHandlers(HandlerRegistry registry) {
