@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /** Keeps the hash of every applied entry, in a file after each flush. */
 public final class ListStateMachine implements LogStateMachine {
@@ -26,6 +27,7 @@ public final class ListStateMachine implements LogStateMachine {
     volatile long purgeHold = Long.MAX_VALUE;
     volatile boolean failsApply;
     final List<Long> announcedHashes = Collections.synchronizedList(new ArrayList<>());
+    volatile BiConsumer<Long, Bytes> commitListener = (entryIndex, entry) -> {};
     volatile Runnable beforeApply = () -> {};
 
     private final Path file;
@@ -53,12 +55,14 @@ public final class ListStateMachine implements LogStateMachine {
         checkState(entryIndex > index, "entryIndex=%s does not exceed index=%s", entryIndex, index);
         index = entryIndex;
         hashes.add(entry.computeHash());
+        commitListener.accept(entryIndex, entry);
         return Bytes.fromUtf8(Long.toString(entryIndex));
     }
 
     @Override
     public void onEntryCommitted(long entryIndex, Bytes entry) {
         announcedHashes.add(entry.computeHash());
+        commitListener.accept(entryIndex, entry);
     }
 
     @Override

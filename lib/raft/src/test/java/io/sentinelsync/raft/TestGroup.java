@@ -26,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -42,6 +43,8 @@ final class TestGroup implements AutoCloseable {
     private final long groupId = ThreadLocalRandom.current().nextLong(1L << 48);
     private final Path directory;
     private final int founderCount;
+    private final FaultyNetwork network;
+    private final BiConsumer<Long, Bytes> commitListener;
     private final List<Member> members = IntStream.range(0, 5)
             .mapToObj(index -> new Member(new NodeId("n" + index), FreePorts.allocateAddress()))
             .toList();
@@ -49,6 +52,14 @@ final class TestGroup implements AutoCloseable {
     private int entrySeed;
 
     TestGroup(Path directory, int founderCount) throws IOException {
+        this(directory, founderCount, new FaultyNetwork(0), (index, entry) -> {});
+    }
+
+    /** {@code commitListener} receives each entry that any member announces or applies, with its index. */
+    TestGroup(Path directory, int founderCount, FaultyNetwork network, BiConsumer<Long, Bytes> commitListener)
+            throws IOException {
+        this.network = network;
+        this.commitListener = commitListener;
         this.directory = directory;
         this.founderCount = founderCount;
         startNodes(IntStream.range(0, founderCount).toArray());
@@ -66,6 +77,8 @@ final class TestGroup implements AutoCloseable {
             Rpc rpc = Rpc.start(RpcSettings.forLoopback(member.address().port()));
             RaftHost host = RaftHost.start(member.id(), getDirectory(index).resolve("raft"), rpc, fatalErrors::add);
             var state = new ListStateMachine(getDirectory(index).resolve("state"));
+            state.commitListener = commitListener;
+            ((RatisHost) host).registerHandlers(network.createRegistry(member.id(), rpc));
             ReplicatedLog log = host.openLog(groupId, members.subList(0, founderCount), index < founderCount, state);
             nodes.put(index, new Node(rpc, host, log, state));
         }
