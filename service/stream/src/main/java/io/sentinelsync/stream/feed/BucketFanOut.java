@@ -154,7 +154,8 @@ final class BucketFanOut implements AutoCloseable {
             deliverEntries();
         }
         if (isReleaseDue.getAndSet(false)) {
-            subscriptions.values().forEach(BucketSubscription::releasePacedEntries);
+            long nowNanos = System.nanoTime();
+            subscriptions.values().forEach(subscription -> subscription.releasePacedEntries(nowNanos));
         }
         if (isTickDue.getAndSet(false)) {
             handleTick();
@@ -164,8 +165,8 @@ final class BucketFanOut implements AutoCloseable {
     private void replaceSubscription(Open request) {
         Address subscriber = request.subscriber();
         removeSubscriptions(subscription -> subscription.getSubscriber().equals(subscriber));
-        var subscription =
-                new BucketSubscription(request, publisher::getRoleAt, push -> sender.accept(subscriber, push));
+        var subscription = new BucketSubscription(
+                request, publisher::getRoleAt, push -> sender.accept(subscriber, push), System.nanoTime());
         subscriptions.put(request.filter().subscriptionId(), subscription);
         index.addSubscription(subscription);
         hasSubscriptions = true;
@@ -264,17 +265,18 @@ final class BucketFanOut implements AutoCloseable {
 
     /** Each entry goes first to the gateways whose clients wait for it as a confirmation. */
     private void sendEntries(List<FeedEntry> entries, List<BucketSubscription> group) {
+        long nowNanos = System.nanoTime();
         for (FeedEntry entry : entries) {
             Function<BucketSubscription, List<Operation>> candidates = index.findCandidates(entry.operations(), group);
             List<BucketSubscription> others = new ArrayList<>(group.size());
             for (BucketSubscription subscription : group) {
                 if (subscription.hasPrioritizedRequest(entry.requests())) {
-                    subscription.sendEntry(entry, candidates.apply(subscription));
+                    subscription.sendEntry(entry, candidates.apply(subscription), nowNanos);
                 } else {
                     others.add(subscription);
                 }
             }
-            others.forEach(subscription -> subscription.sendEntry(entry, candidates.apply(subscription)));
+            others.forEach(subscription -> subscription.sendEntry(entry, candidates.apply(subscription), nowNanos));
         }
     }
 

@@ -14,6 +14,7 @@ import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.stream.feed.FeedProtocol.Open;
 import io.sentinelsync.stream.feed.FeedProtocol.Push;
 import io.sentinelsync.stream.feed.FeedProtocol.Update;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,10 +23,16 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * A member's side of one bucket feed: decides which messages each entry yields. A busy feed is paced: its entries are
- * merged until they are released, twice a tick, or until one has a request of a prioritized user. Not thread-safe.
+ * A member's side of one bucket feed: decides which messages each entry yields. Not thread-safe.
+ *
+ * <p>A busy feed is paced. Its entries are merged until the newest entry that the gateway has is {@link #PACING_NANOS} old,
+ * or until one has a request of a prioritized user. Counting from that entry, and not from a timer's phase, keeps this
+ * delay from adding to the one with which the leader spaces its checkpoints.
  */
 final class BucketSubscription {
+    /** A little below the leader's default interval between checkpoints, so that those pass at once. */
+    private static final long PACING_NANOS = Duration.ofMillis(45).toNanos();
+
     private static final int MAX_PENDING_BYTES = 64 << 10;
 
     private final long subscriptionId;
@@ -38,7 +45,8 @@ final class BucketSubscription {
     private List<ObservedRequest> pendingRequests = new ArrayList<>();
     private int pendingBytes;
     private boolean hasPendingEntry;
-    private boolean isPaced;
+    private long lastEntryNanos;
+    private long pacedUntilNanos;
     private StreamHead cursor;
     private long filterVersion;
     private long sequence;
@@ -51,7 +59,8 @@ final class BucketSubscription {
     private long sequenceAtLastTick;
     private int ticksSinceUpdate;
 
-    BucketSubscription(Open request, Function<LogPosition, MemberRole> roleAtPosition, Consumer<Push> sender) {
+    BucketSubscription(
+            Open request, Function<LogPosition, MemberRole> roleAtPosition, Consumer<Push> sender, long nowNanos) {
         this.subscriptionId = request.filter().subscriptionId();
         this.subscriber = request.subscriber();
         this.buckets = new HashSet<>(request.filter().added());
@@ -61,6 +70,7 @@ final class BucketSubscription {
         this.userKeys = new HashSet<>(request.filter().addedUserKeys());
         this.roleAtPosition = roleAtPosition;
         this.sender = sender;
+        this.pacedUntilNanos = nowNanos;
     }
 
     long getSubscriptionId() {
@@ -109,7 +119,7 @@ final class BucketSubscription {
      *
      * @param candidates a subsequence of the entry's operations that includes all those of this subscription's buckets
      */
-    void sendEntry(FeedEntry entry, List<Operation> candidates) {
+    void sendEntry(FeedEntry entry, List<Operation> candidates, long nowNanos) {
         StreamHead previous = cursor;
         boolean changesState = entry.head().state() != previous.state();
         if (changesState && hasPendingEntry) {
@@ -133,14 +143,14 @@ final class BucketSubscription {
         pendingRequests.addAll(entry.requests());
         hasPendingEntry |=
                 publishesOperations || changesState || !pendingOperations.isEmpty() || !pendingRequests.isEmpty();
-        boolean canWait = isPaced
+        lastEntryNanos = nowNanos;
+        boolean canWait = isPaced(nowNanos)
                 && !changesState
                 && !cursor.hasIncompleteSnapshot()
                 && pendingBytes < MAX_PENDING_BYTES
                 && !hasPrioritizedRequest(entry.requests());
         if (hasPendingEntry && !canWait) {
             flushEntries();
-            isPaced = true;
         }
     }
 
@@ -158,17 +168,15 @@ final class BucketSubscription {
         sendMessage(false);
     }
 
-    /** Sends the entries that pacing has held. A feed that has none sends its next entry at once. */
-    void releasePacedEntries() {
-        isPaced = hasPendingEntry;
-        if (hasPendingEntry) {
+    /** Sends the entries that pacing has held for long enough, in case no further entry comes to do so. */
+    void releasePacedEntries(long nowNanos) {
+        if (hasPendingEntry && !isPaced(nowNanos)) {
             flushEntries();
         }
     }
 
-    /** Flushes if entries are pending or the feed was silent, and returns the number of ticks since the last update. */
+    /** Sends a heartbeat if the feed was silent, and returns the number of ticks since the last update. */
     int handleTick() {
-        releasePacedEntries();
         if (sequence == sequenceAtLastTick) {
             flushEntries();
         }
@@ -180,7 +188,14 @@ final class BucketSubscription {
         return Iterables.any(requests, request -> userKeys.contains(request.userKey()));
     }
 
+    private boolean isPaced(long nowNanos) {
+        return nowNanos - pacedUntilNanos < 0;
+    }
+
     private void sendMessage(boolean isGap) {
+        if (hasPendingEntry) {
+            pacedUntilNanos = lastEntryNanos + PACING_NANOS;
+        }
         var entry = new FeedEntry(cursor, pendingOperations, pendingRequests);
         pendingOperations = new ArrayList<>();
         pendingRequests = new ArrayList<>();

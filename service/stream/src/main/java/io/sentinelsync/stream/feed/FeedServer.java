@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 /** Routes feed requests to the publishers of the streams of which this node is a member. */
 public final class FeedServer implements AutoCloseable {
     private static final int READ_THREAD_COUNT = 4;
+    private static final int RELEASES_PER_TICK = 5;
 
     private final NodeId nodeId;
     private final Rpc rpc;
@@ -41,7 +42,7 @@ public final class FeedServer implements AutoCloseable {
     private final ScheduledFuture<?> timer;
 
     /** Confined to the timer. */
-    private boolean isTickDue;
+    private long releaseCount;
 
     FeedServer(
             NodeId nodeId,
@@ -81,9 +82,9 @@ public final class FeedServer implements AutoCloseable {
         rpc.register(
                 FeedProtocol.UPDATE,
                 update -> getPublisher(update.streamId()).getFanOut().updateSubscription(update));
-        long intervalMillis = FeedProtocol.HEARTBEAT_INTERVAL.toMillis() / 2;
+        long intervalMillis = FeedProtocol.HEARTBEAT_INTERVAL.toMillis() / RELEASES_PER_TICK;
         timer = PeriodicTasks.scheduleTask(
-                rpc.getEventLoops(), this::handleHalfTick, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+                rpc.getEventLoops(), this::handleTimer, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
     /** Divides its budget by the number of streams in the cluster, all of which each storage node reads. */
@@ -127,15 +128,12 @@ public final class FeedServer implements AutoCloseable {
         readExecutor.shutdown();
     }
 
-    /** Pacing delays other people's writes by up to this method's period. */
-    private void handleHalfTick() {
-        publishers
-                .values()
-                .forEach(
-                        isTickDue
-                                ? FeedPublisher::handleTick
-                                : publisher -> publisher.getFanOut().signalRelease());
-        isTickDue = !isTickDue;
+    /** The last entry of a burst can wait for one period of this timer beyond its pacing. */
+    private void handleTimer() {
+        publishers.values().forEach(publisher -> publisher.getFanOut().signalRelease());
+        if (++releaseCount % RELEASES_PER_TICK == 0) {
+            publishers.values().forEach(FeedPublisher::handleTick);
+        }
     }
 
     private FeedPublisher getPublisher(StreamId streamId) {

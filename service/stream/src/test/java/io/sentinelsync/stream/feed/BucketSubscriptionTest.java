@@ -1,5 +1,6 @@
 package io.sentinelsync.stream.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Address;
@@ -27,34 +28,44 @@ class BucketSubscriptionTest {
                     Address.parse("127.0.0.1:1"),
                     createHead(0, StreamState.STREAMING)),
             position -> MemberRole.ISOLATED,
-            this::recordMessage);
+            this::recordMessage,
+            0);
+    private long nowMillis;
 
     @Test
-    void mergesEntriesUntilPrioritizedRequestOrTick() {
+    void mergesEntriesUntilPrioritizedRequestOrEndOfPacing() {
         sendEntries(1, 5);
+        releaseEntriesAt(44);
         assertThat(messages).containsExactly("[1] [1]", "[2, 3] [2, 3]");
 
-        subscription.handleTick();
-        assertThat(messages).endsWith("[4, 5] [4, 5]");
+        releaseEntriesAt(45);
+        releaseEntriesAt(200);
+        assertThat(messages).containsExactly("[1] [1]", "[2, 3] [2, 3]", "[4, 5] [4, 5]");
     }
 
     @Test
-    void releasesPacedEntriesBetweenTicksWithoutHeartbeats() {
-        sendEntries(1, 2);
-
-        subscription.releasePacedEntries();
-        subscription.releasePacedEntries();
-
-        assertThat(messages).containsExactly("[1] [1]", "[2] [2]");
-    }
-
-    @Test
-    void sendsImmediatelyAfterIdleTick() {
+    void sendsEntriesAtCheckpointIntervalAtOnceAfterHeldEntry() {
         sendEntries(1, 1);
+        nowMillis = 10;
+        sendEntries(2, 2);
+        releaseEntriesAt(50);
+        nowMillis = 60;
+        sendEntries(4, 4);
+        nowMillis = 110;
+        sendEntries(5, 5);
+
+        assertThat(messages).containsExactly("[1] [1]", "[2] [2]", "[4] [4]", "[5] [5]");
+    }
+
+    @Test
+    void sendsHeartbeatOnlyAfterSilentTickAndDoesNotPaceEntryAfterIt() {
+        sendEntries(1, 1);
+        subscription.handleTick();
+        nowMillis = 200;
         subscription.handleTick();
         sendEntries(2, 2);
 
-        assertThat(messages).containsExactly("[1] [1]", "[2] [2]");
+        assertThat(messages).containsExactly("[1] [1]", "[] []", "[2] [2]");
     }
 
     @Test
@@ -84,7 +95,12 @@ class BucketSubscriptionTest {
     }
 
     private void sendEntry(FeedEntry entry) {
-        subscription.sendEntry(entry, entry.operations());
+        subscription.sendEntry(entry, entry.operations(), MILLISECONDS.toNanos(nowMillis));
+    }
+
+    private void releaseEntriesAt(long millis) {
+        nowMillis = millis;
+        subscription.releasePacedEntries(MILLISECONDS.toNanos(millis));
     }
 
     private void recordMessage(Push push) {

@@ -73,7 +73,7 @@ class SubscriptionIndexTest {
     private void addSubscription(List<String> buckets) {
         var filter = new Update(new StreamId(1), 1, 1, 0, buckets, List.of(), List.of(), List.of());
         var subscription = new BucketSubscription(
-                new Open(filter, Address.parse("127.0.0.1:1"), null), position -> MemberRole.ISOLATED, push -> {});
+                new Open(filter, Address.parse("127.0.0.1:1"), null), position -> MemberRole.ISOLATED, push -> {}, 0);
         subscriptions.add(subscription);
         index.addSubscription(subscription);
     }
