@@ -19,6 +19,8 @@ public enum MemoryBudget {
     KEY_FILTER(100, Long.MAX_VALUE, 8),
     /** Responses that sockets have not accepted yet, in direct buffers. */
     SOCKETS(6, 512L << 20, 0),
+    /** Messages for other nodes that sockets have not accepted yet, in direct buffers. */
+    RPC_QUEUES(4, 256L << 20, 0),
     /** The caches and write buffers of RocksDB, in native memory. */
     ROCKSDB_CACHE(2, Long.MAX_VALUE, 0);
 

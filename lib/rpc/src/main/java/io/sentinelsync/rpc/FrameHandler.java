@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleState;
@@ -44,7 +43,6 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
     final void attachTo(Channel channel) {
         Transports.disablePacing(channel);
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_FRAME_BYTES / 4, MAX_FRAME_BYTES / 2));
         channel.pipeline()
                 .addFirst(new IdleStateHandler(READ_TIMEOUT_SECONDS, KEEPALIVE_SECONDS, 0))
                 .addLast(

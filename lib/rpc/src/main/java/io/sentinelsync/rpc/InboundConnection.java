@@ -1,6 +1,7 @@
 package io.sentinelsync.rpc;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.CoreError;
@@ -26,14 +27,17 @@ final class InboundConnection extends FrameHandler {
             Handshake handshake,
             RateLimiter warningLimiter,
             FrameEncoder encoder,
+            SendQueue.Budget sendBudget,
             BiConsumer<Channel, @Nullable Greeting> onFirstFrame) {}
 
     private final Server server;
+    private final SendQueue sendQueue;
     private boolean hasReceivedFrame;
     private @Nullable Greeting peerGreeting;
 
     InboundConnection(Server server) {
         this.server = server;
+        this.sendQueue = new SendQueue(server.sendBudget());
     }
 
     @Override
@@ -84,10 +88,11 @@ final class InboundConnection extends FrameHandler {
                     if (callId == ONE_WAY_CALL_ID) {
                         return;
                     }
-                    if (!channel.isWritable()) {
-                        throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The peer's response buffer is full.");
+                    ByteBuf frame = server.encoder().encodeResponse(callId, method, response);
+                    if (!sendQueue.offerFrame(frame)) {
+                        throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The peer's queue of responses is full.");
                     }
-                    channel.writeAndFlush(server.encoder().encodeResponse(callId, method, response));
+                    sendQueue.writeFrame(channel, frame);
                 })
                 .exceptionally(failure -> {
                     sendFailure(channel, callId, translateFailure(failure));

@@ -14,12 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One lane to one peer, from the connection attempt to the first failure. Confined to its event loop. */
+/** One lane to one peer, from the connection attempt to the first failure. Confined to its event loop, except for {@link #submitFrame}. */
 final class OutboundConnection extends FrameHandler {
     private record PendingCall<R>(RpcMethod<?, R> method, CompletableFuture<R> response, ScheduledFuture<?> timer) {
         void completeCall(Address peer, int type, BinaryReader body) {
@@ -46,10 +47,11 @@ final class OutboundConnection extends FrameHandler {
     private final EventLoop eventLoop;
     private final Handshake handshake;
     private final PeerLocations locations;
+    private final SendQueue sendQueue;
     private final Consumer<OutboundConnection> onClosed;
     private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
 
-    /** Frames that await the connection attempt, so its timeout bounds them. */
+    /** Frames that await the connection attempt. */
     private final List<ByteBuf> queuedFrames = new ArrayList<>();
 
     private @Nullable Channel channel;
@@ -61,11 +63,13 @@ final class OutboundConnection extends FrameHandler {
             EventLoop eventLoop,
             Handshake handshake,
             PeerLocations locations,
+            SendQueue sendQueue,
             Consumer<OutboundConnection> onClosed) {
         this.peer = peer;
         this.eventLoop = eventLoop;
         this.handshake = handshake;
         this.locations = locations;
+        this.sendQueue = sendQueue;
         this.onClosed = onClosed;
     }
 
@@ -73,14 +77,28 @@ final class OutboundConnection extends FrameHandler {
         return eventLoop;
     }
 
+    /**
+     * Takes ownership of {@code frame} and passes it to {@code sender} on the event loop. Returns false if it was dropped
+     * because the send queue is full.
+     */
+    boolean submitFrame(ByteBuf frame, Consumer<ByteBuf> sender) {
+        if (!sendQueue.offerFrame(frame)) {
+            return false;
+        }
+        try {
+            eventLoop.execute(() -> sender.accept(frame));
+            return true;
+        } catch (RejectedExecutionException e) {
+            sendQueue.discardFrame(frame);
+            throw e;
+        }
+    }
+
     <R> void startCall(
             long callId, RpcMethod<?, R> method, ByteBuf frame, Duration timeout, CompletableFuture<R> response) {
-        if (!writeFrame(frame)) {
-            response.completeExceptionally(
-                    closeCause != null
-                            ? closeCause
-                            : new ServiceException(
-                                    RpcError.RPC_UNAVAILABLE, "The send buffer for peer=%s is full.".formatted(peer)));
+        writeFrame(frame);
+        if (closeCause != null) {
+            response.completeExceptionally(closeCause);
             return;
         }
         ScheduledFuture<?> timer = eventLoop.schedule(
@@ -93,18 +111,14 @@ final class OutboundConnection extends FrameHandler {
         pendingCalls.put(callId, new PendingCall<>(method, response, timer));
     }
 
-    /** Takes ownership of {@code frame}. Returns false if it was dropped. */
-    boolean writeFrame(ByteBuf frame) {
-        if (closeCause != null || (channel != null && !channel.isWritable())) {
-            frame.release();
-            return false;
-        }
-        if (channel == null) {
+    void writeFrame(ByteBuf frame) {
+        if (closeCause != null) {
+            sendQueue.discardFrame(frame);
+        } else if (channel == null) {
             queuedFrames.add(frame);
         } else {
-            channel.writeAndFlush(frame);
+            sendQueue.writeFrame(channel, frame);
         }
-        return true;
     }
 
     void failConnection(Throwable cause) {
@@ -118,7 +132,7 @@ final class OutboundConnection extends FrameHandler {
                 cause);
         closeCause = failure;
         onClosed.accept(this);
-        queuedFrames.forEach(ByteBuf::release);
+        queuedFrames.forEach(sendQueue::discardFrame);
         queuedFrames.clear();
         for (PendingCall<?> call : pendingCalls.values()) {
             call.timer().cancel(false);
@@ -131,7 +145,7 @@ final class OutboundConnection extends FrameHandler {
         channel = connected;
         attachTo(connected);
         connected.write(encodeGreeting(handshake.createGreeting(connected)));
-        queuedFrames.forEach(connected::write);
+        queuedFrames.forEach(frame -> sendQueue.writeFrame(connected, frame));
         queuedFrames.clear();
         connected.flush();
     }

@@ -3,12 +3,12 @@ package io.sentinelsync.rpc;
 import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.ServiceException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,14 +20,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's endpoint for calls to and from other nodes. Thread-safe. Handlers and response callbacks run on I/O threads
- * and must not block. Messages of one lane to one peer arrive in call order, and a lost connection can drop any of them.
+ * and must not block. Messages of one lane to one peer arrive in call order, and a lost connection or a full send queue can drop any of them.
  */
 public final class Rpc implements AutoCloseable {
     /** The highest feature level of this release, which it announces on every connection. */
@@ -48,6 +47,7 @@ public final class Rpc implements AutoCloseable {
     private final Address address;
     private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
     private final FrameEncoder encoder;
+    private final SendQueue.Budget sendBudget = new SendQueue.Budget(MemoryBudget.RPC_QUEUES.getBytes());
 
     Rpc(RpcSettings settings, AcceptLimiter acceptLimiter) {
         // Only plain loopback traffic is cheaper to copy than to compress.
@@ -59,7 +59,7 @@ public final class Rpc implements AutoCloseable {
         eventLoops = Transports.createEventLoops("io", settings.threadCount());
         handshake = new Handshake(settings);
         var inbound = new InboundConnection.Server(
-                registry, handshake, RateLimiter.create(0.2), encoder, (channel, greeting) -> {
+                registry, handshake, RateLimiter.create(0.2), encoder, sendBudget, (channel, greeting) -> {
                     acceptLimiter.markAuthenticated(channel);
                     if (greeting != null) {
                         recordPeerProcess(channel, greeting);
@@ -95,6 +95,7 @@ public final class Rpc implements AutoCloseable {
     /** Counts the messages that this node sends from now on in {@code meterRegistry}. */
     public void exportMeters(MeterRegistry meterRegistry) {
         meters.add(meterRegistry);
+        meterRegistry.gauge("sentinelsync.rpc.queued.bytes", sendBudget.usedBytes());
     }
 
     /** Exchanges no more messages with a peer whose release does not support the level that {@code level} returns. */
@@ -123,10 +124,16 @@ public final class Rpc implements AutoCloseable {
                 getLocalLoop(method).execute(() -> callLocally(method, request, timeout, response));
             } else {
                 long callId = lastCallId.incrementAndGet();
-                sendFrame(
-                        getConnection(peer, method),
+                OutboundConnection connection = getConnection(peer, method);
+                if (!connection.submitFrame(
                         encoder.encodeRequest(callId, method, request),
-                        (connection, frame) -> connection.startCall(callId, method, frame, timeout, response));
+                        frame -> connection.startCall(callId, method, frame, timeout, response))) {
+                    // A caller that retries from its callback would otherwise recurse while the queue stays full.
+                    connection
+                            .getEventLoop()
+                            .execute(() -> response.completeExceptionally(new ServiceException(
+                                    RpcError.RPC_UNAVAILABLE, "The send queue for peer=%s is full.".formatted(peer))));
+                }
             }
         } catch (RejectedExecutionException e) {
             response.completeExceptionally(new ServiceException(RpcError.RPC_UNAVAILABLE, "This node is stopping.", e));
@@ -140,10 +147,9 @@ public final class Rpc implements AutoCloseable {
             if (peer.equals(address)) {
                 getLocalLoop(method).execute(() -> invokeLocally(method, message));
             } else {
-                sendFrame(
-                        getConnection(peer, method),
-                        encoder.encodeRequest(FrameHandler.ONE_WAY_CALL_ID, method, message),
-                        OutboundConnection::writeFrame);
+                OutboundConnection connection = getConnection(peer, method);
+                connection.submitFrame(
+                        encoder.encodeRequest(FrameHandler.ONE_WAY_CALL_ID, method, message), connection::writeFrame);
             }
         } catch (RejectedExecutionException e) {
             // This node is stopping, which the receiver handles like any other lost message.
@@ -161,17 +167,6 @@ public final class Rpc implements AutoCloseable {
                 RpcError.RPC_TIMEOUT,
                 "No response to method=%s from peer=%s within %d ms."
                         .formatted(method.name(), peer, timeout.toMillis()));
-    }
-
-    /** Runs {@code sender}, which takes ownership of {@code frame}, on the event loop of {@code connection}. */
-    private static void sendFrame(
-            OutboundConnection connection, ByteBuf frame, BiConsumer<OutboundConnection, ByteBuf> sender) {
-        try {
-            connection.getEventLoop().execute(() -> sender.accept(connection, frame));
-        } catch (RejectedExecutionException e) {
-            frame.release();
-            throw e;
-        }
     }
 
     private EventLoop getLocalLoop(RpcMethod<?, ?> method) {
@@ -211,7 +206,12 @@ public final class Rpc implements AutoCloseable {
         return connections.computeIfAbsent(new Route(peer, method.lane()), route -> {
             EventLoop eventLoop = eventLoops.next();
             var connection = new OutboundConnection(
-                    peer, eventLoop, handshake, locations, closed -> connections.remove(route, closed));
+                    peer,
+                    eventLoop,
+                    handshake,
+                    locations,
+                    new SendQueue(sendBudget),
+                    closed -> connections.remove(route, closed));
             dialer.connectTo(peer, eventLoop, channel -> {
                         if (clientTls != null) {
                             channel.pipeline().addLast(clientTls.newHandler(channel.alloc(), peer.host(), peer.port()));

@@ -45,6 +45,7 @@ class FrameEncoderTest {
                         new Handshake(RpcSettings.forLoopback(0)),
                         RateLimiter.create(1),
                         encoder,
+                        new SendQueue.Budget(1 << 20),
                         (source, greeting) -> {}))
                 .attachTo(channel);
     }

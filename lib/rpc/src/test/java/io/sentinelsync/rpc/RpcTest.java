@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.CoreError;
@@ -112,6 +115,56 @@ class RpcTest {
         server.register(ECHO, CompletableFuture::completedFuture);
 
         assertThat(callEcho(client, Bytes.fromUtf8("a")).toUtf8()).isEqualTo("a");
+    }
+
+    @Test
+    void boundsFramesThatWaitForBusyEventLoopAndRecovers() {
+        var meters = new SimpleMeterRegistry();
+        client.exportMeters(meters);
+        Gauge queuedBytes = meters.get("sentinelsync.rpc.queued.bytes").gauge();
+        server.register(ECHO, request -> CompletableFuture.completedFuture(Bytes.EMPTY));
+        callEcho(client, Bytes.EMPTY);
+        var loopPermit = new CompletableFuture<Boolean>();
+        client.getEventLoops().forEach(loop -> loop.execute(loopPermit::join));
+        Bytes payload = Bytes.wrap(new byte[1 << 20]);
+
+        List<CompletableFuture<Bytes>> responses = IntStream.range(0, 200)
+                .mapToObj(index -> client.call(server.getAddress(), ECHO, payload, TIMEOUT))
+                .toList();
+        double peakBytes = queuedBytes.value();
+        loopPermit.complete(true);
+
+        assertThat(peakBytes).isBetween((double) SendQueue.GUARANTEED_BYTES, (double) (129 << 20));
+        assertThatThrownBy(responses.get(199)::join).hasMessageContaining("The send queue for peer=");
+        assertThat(responses.get(0).join()).isEqualTo(Bytes.EMPTY);
+        await().atMost(TIMEOUT).until(() -> queuedBytes.value() == 0);
+        assertThat(callEcho(client, payload)).isEqualTo(Bytes.EMPTY);
+    }
+
+    @Test
+    void returnsBudgetOfFramesForUnreachablePeer() {
+        var meters = new SimpleMeterRegistry();
+        client.exportMeters(meters);
+        server.close();
+
+        assertThatThrownBy(() -> callEcho(client, Bytes.wrap(new byte[1000])))
+                .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE));
+        assertThat(meters.get("sentinelsync.rpc.queued.bytes").gauge().value()).isZero();
+    }
+
+    @Test
+    void keepsGuaranteedBytesForConnectionWhenAnotherHasUsedBudget() {
+        var budget = new SendQueue.Budget(2 * SendQueue.GUARANTEED_BYTES);
+
+        assertThat(countAcceptedMebibytes(new SendQueue(budget))).isEqualTo(8);
+        assertThat(countAcceptedMebibytes(new SendQueue(budget))).isEqualTo(4);
+    }
+
+    private static long countAcceptedMebibytes(SendQueue queue) {
+        byte[] content = new byte[1 << 20];
+        return IntStream.range(0, 100)
+                .filter(index -> queue.offerFrame(Unpooled.wrappedBuffer(content)))
+                .count();
     }
 
     private Bytes callEcho(Rpc caller, Bytes request) {
