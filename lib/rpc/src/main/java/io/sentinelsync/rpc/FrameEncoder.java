@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.MemoryBudget;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -14,12 +15,14 @@ import java.util.function.Consumer;
 
 /** Turns a node's requests and responses into frames, with no garbage on the heap, and counts them. Thread-safe. */
 final class FrameEncoder {
-    /** After a frame that hardly shrinks, this many large frames of its method are sent without trying. */
+    /** After a frame that shrinks by less than a quarter, this many large frames of its method are sent without trying. */
     static final int SKIPPED_FRAME_COUNT = 15;
 
     private static final int MIN_COMPRESSED_FRAME_BYTES = 8 << 10;
     private static final int MAX_POOLED_WRITERS = 8;
-    private static final int MAX_POOLED_FRAME_BYTES = 256 << 10;
+
+    /** The idle writers' buffers then take at most a 64th of the heap. */
+    private static final long MAX_POOLED_FRAME_BYTES = Math.min(4 << 20, MemoryBudget.getHeapBytes() / 1024);
 
     /** The requests, or the responses, of one method. */
     private record Traffic(Counter messages, Counter bytes, AtomicInteger framesToSkip) {}
@@ -77,7 +80,10 @@ final class FrameEncoder {
         return frame;
     }
 
-    /** Some methods carry data that is compressed already, such as a spool's blocks. */
+    /**
+     * LZ4 costs about as much CPU for each byte as sending it does, so it is worth using only where it saves much bandwidth.
+     * It does not on data that is compressed already, such as a spool's blocks.
+     */
     private ByteBuf compressIfUseful(ByteBuf frame, AtomicInteger framesToSkip) {
         int size = frame.readableBytes();
         if (!usesCompression
@@ -89,7 +95,7 @@ final class FrameEncoder {
         ByteBuf discarded = frame;
         try {
             ByteBuf compressed = FrameCompression.compressFrame(frame);
-            if (compressed.readableBytes() <= size - size / 16) {
+            if (compressed.readableBytes() <= size - size / 4) {
                 return compressed;
             }
             framesToSkip.set(SKIPPED_FRAME_COUNT);

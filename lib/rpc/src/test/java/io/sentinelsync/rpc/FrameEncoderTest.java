@@ -12,6 +12,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -63,10 +64,11 @@ class FrameEncoderTest {
     }
 
     @Test
-    void stopsCompressingMethodForSomeFramesAfterIncompressibleOne() {
+    void stopsCompressingMethodForSomeFramesAfterOneThatShrinksByAFifth() {
         byte[] noise = new byte[40_000];
         new Random(1).nextBytes(noise);
-        sendMessage(SEND_BLOCK, Bytes.wrap(noise));
+        assertThat(sendMessage(SEND_BLOCK, Bytes.wrap(Arrays.copyOf(noise, 50_000))))
+                .isGreaterThan(50_000);
 
         assertThat(sendMessage(SEND_ROWS, TEXT)).isLessThan(1000);
         for (int count = 0; count < FrameEncoder.SKIPPED_FRAME_COUNT; count++) {
