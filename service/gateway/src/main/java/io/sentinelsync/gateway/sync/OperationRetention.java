@@ -12,9 +12,9 @@ import java.util.Set;
  * costs far more and waits for storage to apply it. Each collection pause, however, copies the operations that are kept.
  */
 final class OperationRetention {
-    /** Lets a session that ends a download continue from memory. */
-    private static final int SHORT_RETENTION_TICKS = 3;
-    /** Applies while the gateway is behind, and to widely shared buckets, whose fan-out can take seconds. */
+    /** Lets a session that ends a download, or that waits for its turn, continue from memory. */
+    private static final int SHORT_RETENTION_TICKS = 10;
+    /** Applies to widely shared buckets, whose fan-out can take seconds. */
     private static final int LONG_RETENTION_TICKS = 100;
 
     private static final int MAX_RETAINED_BYTES = 16 << 20;
@@ -64,10 +64,9 @@ final class OperationRetention {
         retainedBytes = 0;
     }
 
-    /** {@code isBehind} tells whether sessions are waiting for the hub or for memory. */
-    void onTick(long checkpointId, boolean isBehind) {
+    void onTick(long checkpointId) {
         checkpointIdsByTick.add(checkpointId);
-        evictPublished(ordinaryQueue, isBehind ? LONG_RETENTION_TICKS : SHORT_RETENTION_TICKS);
+        evictPublished(ordinaryQueue, SHORT_RETENTION_TICKS);
         evictPublished(widelySharedQueue, LONG_RETENTION_TICKS);
         if (checkpointIdsByTick.size() > LONG_RETENTION_TICKS) {
             checkpointIdsByTick.remove(0);

@@ -63,11 +63,6 @@ final class SessionScheduler extends SlicedWork implements Executor {
         retryQueue.add(session);
     }
 
-    /** Returns whether sessions are waiting for a slice. */
-    boolean hasBacklog() {
-        return !runQueue.isEmpty();
-    }
-
     void onTick() {
         scheduleSessions(retryQueue);
         retryQueue.clear();

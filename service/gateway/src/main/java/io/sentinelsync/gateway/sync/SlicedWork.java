@@ -1,9 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.primitives.Longs;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
@@ -13,10 +11,7 @@ import java.util.function.LongSupplier;
  * any amount of this work delays a confirmation by only a slice.
  */
 public abstract class SlicedWork {
-    private static final long MIN_SLICE_NANOS = MICROSECONDS.toNanos(500);
-    private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(20);
-    /** A slice lasts this fraction of the time that it has waited, so that a flood of I/O cannot starve the work. */
-    private static final int WAIT_PER_SLICE = 16;
+    private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
     /** Ends a slice even if the clock is coarse. */
     private static final int MAX_STEPS_PER_SLICE = 1024;
 
@@ -47,19 +42,16 @@ public abstract class SlicedWork {
 
     private void scheduleSlice(Executor sliceExecutor) {
         if (!isScheduled.get() && isScheduled.compareAndSet(false, true)) {
-            long scheduledAtNanos = nanoClock.getAsLong();
-            sliceExecutor.execute(() -> runSlice(scheduledAtNanos));
+            sliceExecutor.execute(this::runSlice);
         }
     }
 
-    private void runSlice(long scheduledAtNanos) {
+    private void runSlice() {
         long startedAtNanos = nanoClock.getAsLong();
-        long sliceNanos = Longs.constrainToRange(
-                (startedAtNanos - scheduledAtNanos) / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
         try {
             for (int count = 0; count < MAX_STEPS_PER_SLICE && hasWork(); count++) {
                 runStep();
-                if (nanoClock.getAsLong() - startedAtNanos >= sliceNanos) {
+                if (nanoClock.getAsLong() - startedAtNanos >= SLICE_NANOS) {
                     break;
                 }
             }

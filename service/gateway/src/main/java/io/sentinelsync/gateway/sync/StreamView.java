@@ -54,7 +54,6 @@ final class StreamView implements BucketListener {
     private final Set<BucketState> deferredBuckets = new LinkedHashSet<>();
 
     private final OperationRetention retention = new OperationRetention();
-    private final SendBudget sendBudget;
     /** The ID of the last operation of each bucket that has unpublished ones. */
     private Map<BucketState, Long> unpublishedBuckets = new LinkedHashMap<>();
 
@@ -68,7 +67,6 @@ final class StreamView implements BucketListener {
         this.streamId = streamId;
         this.scheduler = scheduler;
         this.listener = listener;
-        this.sendBudget = environment.sendBudget();
         this.loader = new BucketLoader(environment.storage(), scheduler, environment.readFailureListener());
         this.feed = environment.feeds().subscribeBuckets(streamId, scheduler, this);
     }
@@ -220,7 +218,7 @@ final class StreamView implements BucketListener {
     }
 
     void onTick() {
-        retention.onTick(head.checkpointId(), scheduler.hasBacklog() || sendBudget.isExhausted());
+        retention.onTick(head.checkpointId());
         deferredBuckets.forEach(bucket -> scheduler.scheduleSessions(bucket.getSubscribers()));
         deferredBuckets.clear();
         fannedOutBuckets.clear();

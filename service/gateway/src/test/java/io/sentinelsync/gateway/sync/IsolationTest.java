@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Work for some clients must neither multiply nor hold up the others. The clock is virtual. */
 class IsolationTest {
@@ -85,20 +87,22 @@ class IsolationTest {
         assertThat(collectDataLines(clients)).hasSize(10);
     }
 
-    @Test
-    void keepsOperationsInMemoryWhileSessionsWaitForSendBudget() {
+    @ParameterizedTest
+    @CsvSource({"800, 0", "4000, 1"})
+    void readsStorageOnlyAfterLongWaitForSendBudget(int waitMillis, int expectedReadCount) {
         SimulatedTablet ana = simulation.connectTablet("ana");
         int readCount = simulation.cluster.getStorageReadCount();
         simulation.sendBudget.addBytes(1 << 20);
 
         source.writeDocument("jobs", "1", "ana", "inspect");
-        simulation.publishCheckpoint();
+        simulation.cluster.publishCheckpoint();
+        simulation.advanceTime(waitMillis);
         assertThat(ana.client.getRows()).isEmpty();
         simulation.sendBudget.addBytes(-(1 << 20));
         simulation.deliverMessages();
 
         assertThat(ana.client.getRows()).containsOnlyKeys("jobs/1");
-        assertThat(simulation.cluster.getStorageReadCount()).isEqualTo(readCount);
+        assertThat(simulation.cluster.getStorageReadCount()).isEqualTo(readCount + expectedReadCount);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.sentinelsync.gateway.sync;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -33,15 +32,7 @@ class SessionSchedulerTest {
             loopTasks.remove().run();
         }
 
-        assertThat(completedBefore[0]).isEqualTo(5);
+        assertThat(completedBefore[0]).isEqualTo(10);
         assertThat(completedCount).isEqualTo(1_000);
-    }
-
-    @Test
-    void extendsSliceThatHasWaitedForBusyLoop() {
-        nowNanos += MILLISECONDS.toNanos(160);
-        loopTasks.remove().run();
-
-        assertThat(completedCount).isEqualTo(100);
     }
 }
