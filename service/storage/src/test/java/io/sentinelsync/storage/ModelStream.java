@@ -8,6 +8,7 @@ import io.sentinelsync.stream.RowKey;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ public final class ModelStream {
     public synchronized void putSharedRow(List<String> buckets, int rowId, int dataBytes) {
         byte[] data = new byte[dataBytes];
         random.nextBytes(data);
+        // Other first bytes can mark a row as compressed.
+        Arrays.fill(data, 0, Math.min(1, dataBytes), (byte) '{');
         buckets.forEach(bucket -> addOperation(bucket, rowId, Operation.Kind.PUT, Bytes.wrap(data)));
     }
 

@@ -11,7 +11,7 @@ import io.sentinelsync.core.ServiceException;
  *
  * @param bucket the name within its stream, without the stream prefix that tablets see
  * @param rowKey an encoded {@link RowKey}; empty for MOVE and CLEAR
- * @param data the row as a UTF-8 JSON object; empty unless {@code kind} is PUT
+ * @param data the row as a UTF-8 JSON object, plain or compressed (see {@link RowHeader}); empty unless {@code kind} is PUT
  */
 public record Operation(String bucket, long opId, Kind kind, int checksum, Bytes rowKey, Bytes data) {
     /** The operation types of the client protocol, with their stored codes. */
@@ -45,6 +45,16 @@ public record Operation(String bucket, long opId, Kind kind, int checksum, Bytes
     /** Returns approximately the encoded size, for buffer limits. */
     public int estimateSize() {
         return 24 + bucket.length() + rowKey.length() + data.length();
+    }
+
+    /** Returns {@link #estimateSize} with the row decompressed, for limits on what a gateway sends and keeps. */
+    public int estimatePlainSize() {
+        return estimateSize() - data.length() + getPlainDataLength();
+    }
+
+    public int getPlainDataLength() {
+        RowHeader header = RowHeader.findHeader(data);
+        return header == null ? data.length() : header.plainLength();
     }
 
     public void writeTo(BinaryWriter writer) {

@@ -14,6 +14,10 @@ public record RowKey(String table, String id, String subkey) {
                 .toBytes();
     }
 
+    public static String decodeTable(Bytes encoded) {
+        return new BinaryReader(encoded).readString();
+    }
+
     public static RowKey decode(Bytes encoded) {
         var reader = new BinaryReader(encoded);
         return new RowKey(reader.readString(), reader.readString(), reader.readString());

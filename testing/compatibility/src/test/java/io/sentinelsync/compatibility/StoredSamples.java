@@ -26,8 +26,12 @@ final class StoredSamples {
         return Files.readString(RELEASED_DIRECTORY.resolve(fileName));
     }
 
-    static void assertLinesUnchanged(String fileName, List<String> lines) throws IOException {
+    static void writeLines(String fileName, List<String> lines) throws IOException {
         Files.write(Files.createDirectories(CURRENT_DIRECTORY).resolve(fileName), lines);
+    }
+
+    static void assertLinesUnchanged(String fileName, List<String> lines) throws IOException {
+        writeLines(fileName, lines);
         assertThat(lines)
                 .as("%s; a change needs a new format version and a migration", fileName)
                 .containsExactlyElementsOf(readText(fileName).lines().toList());

@@ -27,6 +27,8 @@ public final class MetadataBackup {
         snapshot.computeChangesSince(MetadataSnapshot.EMPTY)
                 .getWrites()
                 .forEach((name, json) -> records.put(name, Json.decode(json, JsonNode.class)));
+        // Dictionaries have fragments of users' rows, and a restored stream trains new ones.
+        records.keySet().removeAll(snapshot.listNames(RowDictionary.TABLE));
         return Json.encode(new Document(FORMAT_VERSION, snapshot.getVersion(), records));
     }
 

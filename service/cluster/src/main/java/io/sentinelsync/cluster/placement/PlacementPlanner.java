@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -126,8 +127,9 @@ final class PlacementPlanner {
                         : plan);
     }
 
-    /** Removes the placements of deleted streams, and returns the others. */
+    /** Removes the placements and dictionaries of deleted streams, and returns the other placements. */
     private List<StreamPlacement> removeOrphanedPlacements() {
+        RowDictionary.removeUnusedDictionaries(snapshot, changes);
         List<StreamPlacement> placements = new ArrayList<>();
         for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
             if (snapshot.get(StreamRecord.TABLE.getKey(placement.streamId())).isPresent()) {

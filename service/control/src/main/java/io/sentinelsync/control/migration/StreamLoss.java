@@ -1,6 +1,7 @@
 package io.sentinelsync.control.migration;
 
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.LostStream;
@@ -8,6 +9,7 @@ import io.sentinelsync.storage.LostStream;
 /** The part of a stream that has no copy left. */
 enum StreamLoss {
     NONE,
+    /** Some buckets cannot be read, because a partition or a row dictionary is lost. */
     PARTITION,
     LOG;
 
@@ -17,6 +19,10 @@ enum StreamLoss {
                 .isPresent()) {
             return LOG;
         }
-        return metadata.get(LostStream.TABLE.getKey(streamId)).isPresent() ? PARTITION : NONE;
+        return metadata.get(LostStream.TABLE.getKey(streamId)).isPresent()
+                        || metadata.get(RowDictionary.Loss.TABLE.getKey(streamId))
+                                .isPresent()
+                ? PARTITION
+                : NONE;
     }
 }

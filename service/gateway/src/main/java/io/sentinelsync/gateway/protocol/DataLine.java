@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.protocol;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.compression.RowDecompressor;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class DataLine implements SyncLine {
     private final long after;
     private final boolean hasMore;
     private final List<Operation> operations;
+    private final RowDecompressor decompressor;
     private final int estimatedSize;
     // Threads that race to fill a cache compute equal values.
     private volatile @Nullable Bytes json;
@@ -20,15 +22,17 @@ public final class DataLine implements SyncLine {
     private volatile @Nullable Bytes deflatedJson;
     private volatile @Nullable Bytes deflatedBson;
 
-    /** {@code bucket} is the name that tablets see, and {@code operations} is not empty. */
-    public DataLine(String bucket, long after, boolean hasMore, List<Operation> operations) {
+    /** {@code bucket} is the name that tablets see, and {@code operations} is not empty. {@code decompressor} has their dictionaries. */
+    public DataLine(
+            String bucket, long after, boolean hasMore, List<Operation> operations, RowDecompressor decompressor) {
+        this.decompressor = decompressor;
         this.bucket = bucket;
         this.after = after;
         this.hasMore = hasMore;
         this.operations = operations;
         int size = 128 + bucket.length();
         for (Operation operation : operations) {
-            size += 128 + operation.rowKey().length() + operation.data().length() * 9 / 8;
+            size += 128 + operation.rowKey().length() + operation.getPlainDataLength() * 9 / 8;
         }
         this.estimatedSize = size;
     }
@@ -98,7 +102,7 @@ public final class DataLine implements SyncLine {
         writer.endObject();
     }
 
-    private static void writeOperation(Operation operation, DocumentWriter writer) throws IOException {
+    private void writeOperation(Operation operation, DocumentWriter writer) throws IOException {
         writer.startObject();
         writer.writeName("op_id").writeId(operation.opId());
         writer.writeName("op").writeString(operation.kind().name());
@@ -110,7 +114,7 @@ public final class DataLine implements SyncLine {
         }
         writer.writeName("checksum").writeInt(operation.checksum());
         if (operation.kind() == Operation.Kind.PUT) {
-            writer.writeName("data").writeUtf8(operation.data());
+            writer.writeName("data").writeUtf8(decompressor.decompressRow(operation.data()));
         }
         writer.endObject();
     }

@@ -42,6 +42,7 @@ import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.compression.RowDecompressor;
 import io.sentinelsync.stream.feed.Feeds;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -100,6 +101,7 @@ public final class GatewayService implements AutoCloseable {
                 cluster.getMetadata()::readLatest,
                 stream -> CompletableFuture.supplyAsync(
                         () -> BucketResolver.compileRules(stream, settings.database()), threads.backgroundExecutor),
+                streamId -> new RowDecompressor(streamId, cluster.getMetadata()),
                 threads.resolutionExecutor,
                 System::nanoTime,
                 new SecureRandom()::nextLong,

@@ -189,6 +189,7 @@ final class BucketState {
 
     /**
      * Returns a prefix of the operations above {@code afterOpId} through {@code lastOpId}, which is the ID of one of them.
+     * Also returns null if the node lacks the dictionary of a row. The storage read that follows waits for it.
      */
     @Nullable
     DataLine findLine(long afterOpId, long lastOpId) {
@@ -208,7 +209,7 @@ final class BucketState {
             throughOpId = Math.min(lastOpId, shared.getAfterOpId());
         }
         DataLine line = createLine(afterOpId, throughOpId);
-        if (subscribers.size() > 1) {
+        if (line != null && subscribers.size() > 1) {
             if (sharedLines == null) {
                 sharedLines = new TreeMap<>();
             }
@@ -217,7 +218,7 @@ final class BucketState {
         return line;
     }
 
-    private DataLine createLine(long afterOpId, long throughOpId) {
+    private @Nullable DataLine createLine(long afterOpId, long throughOpId) {
         List<Operation> operations = new ArrayList<>(2);
         long previousOpId = baseOpId;
         for (Iterator<Operation> iterator = iterateNewestFirst(); iterator.hasNext(); ) {
@@ -233,13 +234,12 @@ final class BucketState {
         Collections.reverse(operations);
         int count = 0;
         for (long size = 0; count < operations.size() && size < MAX_LINE_BYTES; count++) {
-            size += operations.get(count).estimateSize();
+            size += operations.get(count).estimatePlainSize();
         }
-        return new DataLine(
-                clientName,
-                previousOpId,
-                false,
-                count == operations.size() ? operations : List.copyOf(operations.subList(0, count)));
+        List<Operation> included = count == operations.size() ? operations : List.copyOf(operations.subList(0, count));
+        return view.getDecompressor().hasDictionaries(included)
+                ? new DataLine(clientName, previousOpId, false, included, view.getDecompressor())
+                : null;
     }
 
     private Iterator<Operation> iterateNewestFirst() {

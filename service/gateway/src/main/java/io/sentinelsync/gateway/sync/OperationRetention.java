@@ -31,7 +31,7 @@ final class OperationRetention {
     void addOperation(BucketState bucket, Operation operation) {
         bucket.appendOperation(operation);
         (bucket.isWidelyShared() ? widelySharedQueue : ordinaryQueue).add(bucket);
-        retainedBytes += operation.estimateSize();
+        retainedBytes += operation.estimatePlainSize();
     }
 
     boolean exceedsLimit() {
@@ -89,7 +89,7 @@ final class OperationRetention {
     }
 
     private void evictOldestOperation(BucketState bucket) {
-        retainedBytes -= bucket.getOldestOperation().estimateSize();
+        retainedBytes -= bucket.getOldestOperation().estimatePlainSize();
         bucket.evictOldestOperation();
     }
 }

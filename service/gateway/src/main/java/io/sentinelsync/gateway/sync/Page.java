@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.sync;
 import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.stream.compression.RowDecompressor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param nextRange null if the page reaches the read point
  */
 record Page(@Nullable DataLine line, @Nullable BucketRange nextRange) {
-    static Page fromStorage(String clientName, BucketRange range, BucketPage page) {
+    static Page fromStorage(String clientName, BucketRange range, BucketPage page, RowDecompressor decompressor) {
         return new Page(
                 page.operations().isEmpty()
                         ? null
-                        : new DataLine(clientName, range.afterOpId(), page.hasMore(), page.operations()),
+                        : new DataLine(clientName, range.afterOpId(), page.hasMore(), page.operations(), decompressor),
                 page.hasMore() ? page.getNextRange() : null);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.compression.RowDecompressor;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -83,6 +84,7 @@ final class PageReader {
             List<BucketRange> lineRanges = cursors.stream()
                     .map(cursor -> Objects.requireNonNullElse(cursor.findCanonicalRange(), cursor.getRange()))
                     .toList();
+            RowDecompressor decompressor = cursors.get(0).getBucket().getView().getDecompressor();
             var permit = new CompletableFuture<Void>();
             CompletableFuture<List<Page>> result = permit.thenCompose(ignored -> isCancelled.getAsBoolean()
                             ? CompletableFuture.completedFuture(List.<BucketPage>of())
@@ -92,9 +94,14 @@ final class PageReader {
                                             point,
                                             ranges,
                                             environment.sendBudget().getPageBytes()))
+                    .thenCompose(pages -> decompressor
+                            .loadDictionaries(pages.stream()
+                                    .flatMap(page -> page.operations().stream())
+                                    .toList())
+                            .thenApply(unused -> pages))
                     .thenApply(pages -> IntStream.range(0, pages.size())
-                            .mapToObj(index ->
-                                    Page.fromStorage(names.get(index), lineRanges.get(index), pages.get(index)))
+                            .mapToObj(index -> Page.fromStorage(
+                                    names.get(index), lineRanges.get(index), pages.get(index), decompressor))
                             .toList());
             result.whenCompleteAsync(
                     (pages, failure) -> {

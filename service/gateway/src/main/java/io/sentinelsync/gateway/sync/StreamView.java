@@ -11,6 +11,7 @@ import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.OperationLists;
 import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.compression.RowDecompressor;
 import io.sentinelsync.stream.feed.BucketFeed;
 import io.sentinelsync.stream.feed.BucketListener;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class StreamView implements BucketListener {
     private final SessionScheduler scheduler;
     private final Listener listener;
     private final BucketLoader loader;
+    private final RowDecompressor decompressor;
     private final Map<String, BucketState> buckets = new HashMap<>();
     private final List<String> unsentSubscriptions = new ArrayList<>();
     private final Set<BucketState> unusedBuckets = new LinkedHashSet<>();
@@ -67,12 +69,17 @@ final class StreamView implements BucketListener {
         this.streamId = streamId;
         this.scheduler = scheduler;
         this.listener = listener;
+        this.decompressor = environment.decompressorFactory().apply(streamId);
         this.loader = new BucketLoader(environment.storage(), scheduler, environment.readFailureListener());
         this.feed = environment.feeds().subscribeBuckets(streamId, scheduler, this);
     }
 
     StreamId getStreamId() {
         return streamId;
+    }
+
+    RowDecompressor getDecompressor() {
+        return decompressor;
     }
 
     /** Returns false until the feed has delivered its first head. */
@@ -197,7 +204,7 @@ final class StreamView implements BucketListener {
         }
         StreamHead previousHead = head;
         head = entry.head();
-        for (Operation operation : entry.operations()) {
+        for (Operation operation : decompressor.decompressRepeatedRows(entry.operations())) {
             BucketState bucket = buckets.get(operation.bucket());
             if (bucket != null && bucket.isAcknowledged()) {
                 retention.addOperation(bucket, operation);

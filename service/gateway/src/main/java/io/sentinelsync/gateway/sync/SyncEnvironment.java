@@ -2,9 +2,11 @@ package io.sentinelsync.gateway.sync;
 
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayLimits;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.stream.compression.RowDecompressor;
 import io.sentinelsync.stream.feed.Feeds;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,6 +30,7 @@ public record SyncEnvironment(
         SentinelClient sentinel,
         Supplier<CompletableFuture<MetadataSnapshot>> metadataReader,
         Function<StreamRecord, CompletableFuture<BucketResolver>> rulesCompiler,
+        Function<StreamId, RowDecompressor> decompressorFactory,
         Executor resolutionExecutor,
         LongSupplier nanoClock,
         LongSupplier nonceSource,

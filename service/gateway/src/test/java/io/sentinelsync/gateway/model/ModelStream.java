@@ -24,6 +24,7 @@ import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RowKey;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
+import io.sentinelsync.stream.compression.RowCompressor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class ModelStream {
     private final StreamId id;
     private final ModelSource source;
     private final Metadata metadata;
+    private final RowCompressor compressor;
     private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
     private final Map<String, List<BucketRow>> rowsByDocument = new HashMap<>();
     private final ListMultimap<String, Operation> operationsByBucket = ArrayListMultimap.create();
@@ -53,6 +55,7 @@ public final class ModelStream {
     ModelStream(StreamId id, ModelSource source, Metadata metadata) {
         this.metadata = metadata;
         this.id = id;
+        compressor = new RowCompressor(id, metadata, Runnable::run);
         this.source = source;
     }
 
@@ -211,7 +214,8 @@ public final class ModelStream {
                 operations.add(createOperation(previous, Operation.Kind.REMOVE, Bytes.EMPTY, write.id()));
             }
         }
-        rows.forEach(row -> operations.add(createOperation(row, Operation.Kind.PUT, row.data(), write.id())));
+        rows.forEach(row -> operations.add(createOperation(
+                row, Operation.Kind.PUT, compressor.compressRow(row.bucket(), row.table(), row.data()), write.id())));
     }
 
     private Operation createOperation(BucketRow row, Operation.Kind kind, Bytes data, String subkey) {

@@ -2,11 +2,15 @@ package io.sentinelsync.gateway.sync;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.reflect.Reflection;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.gateway.GatewayLimits;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelSource;
 import io.sentinelsync.gateway.model.ModelStream;
 import io.sentinelsync.stream.ObservedRequest;
+import io.sentinelsync.stream.compression.RowDecompressor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,6 +58,7 @@ final class Simulation {
                     cluster,
                     cluster::readLatest,
                     stream -> CompletableFuture.completedFuture(ModelStream.RULES::resolveBuckets),
+                    streamId -> new RowDecompressor(streamId, createLaggingMetadata()),
                     task -> scheduleTask(resolutionMillis, task),
                     () -> MILLISECONDS.toNanos(nowMillis),
                     random::nextLong,
@@ -112,6 +117,15 @@ final class Simulation {
         CompletableFuture<Long> answer = hubs.get(1).requestCheckpoint(ObservedRequest.computeUserKey(userId), false);
         advanceTime(1);
         return answer;
+    }
+
+    /** Returns the metadata as a node sees it whose local copy never receives a dictionary. */
+    private Metadata createLaggingMetadata() {
+        return Reflection.newProxy(
+                Metadata.class,
+                (proxy, method, arguments) -> method.getName().equals("getSnapshot")
+                        ? MetadataSnapshot.EMPTY
+                        : method.invoke(cluster, arguments));
     }
 
     private void tickHubs() {

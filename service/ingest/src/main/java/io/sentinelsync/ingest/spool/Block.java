@@ -1,17 +1,14 @@
 package io.sentinelsync.ingest.spool;
 
 import com.github.luben.zstd.Zstd;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rpc.DirectBuffers;
 import io.sentinelsync.source.ChangeEvent;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.ToIntBiFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -51,7 +48,7 @@ record Block(long offset, int payloadLength, int payloadChecksum, long endEventI
     static Bytes compressEvents(List<ChangeEvent> events) {
         var writer = new BinaryWriter();
         EventCodec.writeEvents(events, writer);
-        return transformBytes(
+        return DirectBuffers.transformBytes(
                 writer.toBytes(),
                 (int) Zstd.compressBound(writer.size()),
                 (output, input) -> Zstd.compress(output, input, COMPRESSION_LEVEL));
@@ -59,7 +56,7 @@ record Block(long offset, int payloadLength, int payloadChecksum, long endEventI
 
     static List<ChangeEvent> decompressEvents(Bytes payload) {
         int size = (int) Zstd.getFrameContentSize(payload.array(), payload.offset(), payload.length());
-        return EventCodec.readEvents(new BinaryReader(transformBytes(payload, size, Zstd::decompress)));
+        return EventCodec.readEvents(new BinaryReader(DirectBuffers.transformBytes(payload, size, Zstd::decompress)));
     }
 
     long getEndOffset() {
@@ -83,22 +80,6 @@ record Block(long offset, int payloadLength, int payloadChecksum, long endEventI
         if (computeChecksum(data) != expected) {
             throw new ServiceException(
                     CoreError.MALFORMED_DATA, "The block at offset=%d fails its checksum.".formatted(offset));
-        }
-    }
-
-    /** Works outside the heap, because native code that reads an array keeps the collector of JDK 17 from running. */
-    private static Bytes transformBytes(
-            Bytes input, int maxOutputLength, ToIntBiFunction<ByteBuffer, ByteBuffer> transformation) {
-        ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(input.length() + maxOutputLength);
-        try {
-            buffer.writeBytes(input.array(), input.offset(), input.length());
-            byte[] output = new byte
-                    [transformation.applyAsInt(
-                            buffer.nioBuffer(input.length(), maxOutputLength), buffer.nioBuffer(0, input.length()))];
-            buffer.getBytes(input.length(), output);
-            return Bytes.wrap(output);
-        } finally {
-            buffer.release();
         }
     }
 

@@ -20,6 +20,7 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.Source;
+import io.sentinelsync.stream.compression.RowCompressor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -46,9 +47,11 @@ public final class StreamSource {
                 .withDocumentFilters(rules::getScanFilter);
         Metadata metadata = context.cluster().getMetadata();
         evaluator = new DocumentEvaluator(
-                rules::evaluateDocument,
-                () -> SentinelEpoch.readFrom(metadata.getSnapshot()),
-                () -> SentinelEpoch.readFrom(metadata.readLatest().join()));
+                        rules::evaluateDocument,
+                        () -> SentinelEpoch.readFrom(metadata.getSnapshot()),
+                        () -> SentinelEpoch.readFrom(metadata.readLatest().join()))
+                .withCompression(new RowCompressor(
+                        streamId, metadata, context.resources().getBlockingPool())::compressRow);
     }
 
     CursorRouter createRouter() {

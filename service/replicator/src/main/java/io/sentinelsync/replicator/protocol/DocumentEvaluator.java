@@ -19,6 +19,7 @@ import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.compression.RowCompressor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,22 +41,48 @@ public final class DocumentEvaluator {
         List<BucketRow> evaluateDocument(String collection, Bytes bson);
     }
 
+    /** Returns the form of a row that is logged and stored; see {@link RowCompressor#compressRow}. */
+    public interface RowCompression {
+        RowCompression NONE = (bucket, table, plain) -> plain;
+
+        Bytes compressRow(String bucket, String table, Bytes plain);
+    }
+
     private final RowRules rules;
+    private final RowCompression compression;
     private final Supplier<SentinelEpoch> localEpoch;
     private final Supplier<SentinelEpoch> latestEpoch;
 
     /** {@code localEpoch} can be stale; {@code latestEpoch} is linearizable and is called only when that matters. */
     public DocumentEvaluator(RowRules rules, Supplier<SentinelEpoch> localEpoch, Supplier<SentinelEpoch> latestEpoch) {
+        this(rules, RowCompression.NONE, localEpoch, latestEpoch);
+    }
+
+    private DocumentEvaluator(
+            RowRules rules,
+            RowCompression compression,
+            Supplier<SentinelEpoch> localEpoch,
+            Supplier<SentinelEpoch> latestEpoch) {
         this.rules = rules;
+        this.compression = compression;
         this.localEpoch = localEpoch;
         this.latestEpoch = latestEpoch;
     }
 
+    public DocumentEvaluator withCompression(RowCompression rowCompression) {
+        return new DocumentEvaluator(rules, rowCompression, localEpoch, latestEpoch);
+    }
+
+    RowCompression getCompression() {
+        return compression;
+    }
+
+    /** Returns documents whose rows are compressed. */
     public List<StreamEvent> evaluateEvents(List<ChangeEvent> events) {
         List<StreamEvent> evaluated = new ArrayList<>(events.size());
         for (ChangeEvent event : events) {
             if (event instanceof ChangeEvent.DocumentChange change) {
-                evaluated.add(evaluateDocument(change.collection(), change.key(), change.document()));
+                evaluated.add(evaluateDocument(change.collection(), change.key(), change.document(), compression));
             } else if (event instanceof ChangeEvent.SentinelChange change) {
                 evaluated.add(parseSentinel(change));
             } else if (event instanceof ChangeEvent.Discontinuity discontinuity) {
@@ -80,8 +107,13 @@ public final class DocumentEvaluator {
         return new StreamEvent.Sentinel(change.token(), content, isAhead ? latestEpoch.get() : known);
     }
 
-    /** A null {@code bson} is a deletion. */
+    /** Returns a document whose rows are plain. A null {@code bson} is a deletion. */
     public EvaluatedDocument evaluateDocument(String collection, DocumentKey key, @Nullable Bytes bson) {
+        return evaluateDocument(collection, key, bson, RowCompression.NONE);
+    }
+
+    private EvaluatedDocument evaluateDocument(
+            String collection, DocumentKey key, @Nullable Bytes bson, RowCompression rowCompression) {
         Bytes indexKey = IndexKeys.encodeDocumentKey(collection, key);
         long keyHash = indexKey.computeHash();
         if (bson == null) {
@@ -93,7 +125,7 @@ public final class DocumentEvaluator {
                 // Equals a deletion, as which a reopened cursor may report the same write.
                 return new EvaluatedDocument(collection, indexKey, List.of(), null, keyHash);
             }
-            List<Row> rows = encodeRows(bucketRows, Long.toUnsignedString(keyHash, 32));
+            List<Row> rows = encodeRows(bucketRows, Long.toUnsignedString(keyHash, 32), rowCompression);
             long contentHash = combineHashes(keyHash, bson.computeHash());
             return new EvaluatedDocument(collection, indexKey, rows, IndexRecords.encodeRows(rows), contentHash);
         } catch (ServiceException e) {
@@ -106,12 +138,13 @@ public final class DocumentEvaluator {
         }
     }
 
-    /** All buckets of one row share its data instance, so that the row is encoded and hashed once. */
+    /** All buckets of one row share its data instance, so that the row is encoded, hashed and compressed once. */
     @SuppressWarnings("ReferenceEquality")
-    private static List<Row> encodeRows(List<BucketRow> bucketRows, String subkey) {
+    private static List<Row> encodeRows(List<BucketRow> bucketRows, String subkey, RowCompression compression) {
         List<Row> rows = new ArrayList<>(bucketRows.size());
         BucketRow previous = null;
         Bytes rowKey = Bytes.EMPTY;
+        Bytes data = Bytes.EMPTY;
         long hash = 0;
         long loggedBytes = 0;
         long expandedBytes = 0;
@@ -122,13 +155,15 @@ public final class DocumentEvaluator {
                     || !row.table().equals(previous.table())) {
                 rowKey = new RowKey(row.table(), row.id(), subkey).encode();
                 hash = combineHashes(rowKey.computeHash(), row.data().computeHash());
+                data = compression.compressRow(row.bucket(), row.table(), row.data());
+                // The limits count plain bytes, so that every node rejects the same documents.
                 loggedBytes += row.data().length();
             }
             // A location is logged in the operation and in the index record, and later in a REMOVE that shares an entry
             // with the document's next version. The weight keeps that entry within the limit too.
             loggedBytes += 16 * (24 + 2L * row.bucket().length() + rowKey.length());
             expandedBytes += row.data().length();
-            rows.add(new Row(row.bucket(), rowKey, row.data(), hash));
+            rows.add(new Row(row.bucket(), rowKey, data, hash));
             previous = row;
         }
         if (loggedBytes > MAX_LOGGED_BYTES || expandedBytes > MAX_EXPANDED_BYTES) {

@@ -9,6 +9,7 @@ import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.stream.RowKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class EncodedChunk {
     /** The index record and the rows of one document. */
     record DecodedDocument(Bytes indexRecord, List<Row> rows) {}
 
+    private final DocumentEvaluator.RowCompression compression;
     private final Chunk source;
     private final Bytes entries;
     private final Bytes rows;
@@ -52,7 +54,7 @@ public final class EncodedChunk {
             Bytes record = document.indexRecord();
             if (record != null) {
                 entryWriter.writeBytes(document.indexKey()).writeLong(record.computeHash());
-                writeDocument(record, document.rows(), rowWriter);
+                writeDocument(record, document.rows(), DocumentEvaluator.RowCompression.NONE, rowWriter);
                 starts[++recordCount] = rowWriter.size();
                 overheadBytes += (long) OBJECT_OVERHEAD_BYTES
                         * Math.max(1, document.rows().size());
@@ -65,6 +67,7 @@ public final class EncodedChunk {
         // The copy of the sentinel keeps no reply of the source reachable.
         Bytes sentinel = chunk.sentinel();
         source = new Chunk(sentinel == null ? null : Bytes.wrap(sentinel.toArray()), List.of(), keys, null);
+        compression = evaluator.getCompression();
         entries = entryWriter.toBytes();
         rows = rowWriter.toBytes();
         offsets = starts;
@@ -86,14 +89,19 @@ public final class EncodedChunk {
                 entries);
     }
 
-    /** Returns the documents whose numbers are in {@code selection}, for {@link #readDocument}. */
+    /**
+     * Returns the documents whose numbers are in {@code selection}, for {@link #readDocument}. Their rows are compressed only
+     * now, because a re-snapshot selects few of them.
+     */
     public Bytes selectDocuments(BitSet selection) {
-        int first = selection.nextSetBit(0);
-        if (first >= 0 && selection.nextClearBit(first) == selection.length()) {
-            return sliceDocuments(first, selection.length());
-        }
-        var writer = new BinaryWriter();
-        selection.stream().forEach(number -> writer.writeRaw(sliceDocuments(number, number + 1)));
+        var writer = new BinaryWriter(selection.stream()
+                .map(number -> offsets[number + 1] - offsets[number])
+                .sum());
+        selection.stream().forEach(number -> {
+            var reader = new BinaryReader(rows.slice(offsets[number], offsets[number + 1] - offsets[number]));
+            List<Row> documentRows = readRows(reader);
+            writeDocument(documentRows.isEmpty() ? reader.readBytes() : Bytes.EMPTY, documentRows, compression, writer);
+        });
         return writer.toBytes();
     }
 
@@ -103,10 +111,13 @@ public final class EncodedChunk {
 
     /** Returns rows whose keys and data are views of the reader's input. */
     static DecodedDocument readDocument(BinaryReader reader) {
+        List<Row> documentRows = readRows(reader);
+        return new DecodedDocument(
+                documentRows.isEmpty() ? reader.readBytes() : IndexRecords.encodeRows(documentRows), documentRows);
+    }
+
+    private static List<Row> readRows(BinaryReader reader) {
         int rowCount = reader.readVarInt();
-        if (rowCount == 0) {
-            return new DecodedDocument(reader.readBytes(), List.of());
-        }
         List<Row> documentRows = new ArrayList<>(rowCount);
         for (int index = 0; index < rowCount; index++) {
             String bucket = reader.readString();
@@ -116,16 +127,13 @@ public final class EncodedChunk {
                             ? new Row(bucket, reader.readBytes(), reader.readBytes(), reader.readLong())
                             : new Row(bucket, previous.rowKey(), previous.data(), previous.hash()));
         }
-        return new DecodedDocument(IndexRecords.encodeRows(documentRows), documentRows);
-    }
-
-    private Bytes sliceDocuments(int first, int end) {
-        return rows.slice(offsets[first], offsets[end] - offsets[first]);
+        return documentRows;
     }
 
     /** All buckets of one row share its key instance, and the row is written once for them. */
     @SuppressWarnings("ReferenceEquality")
-    private static void writeDocument(Bytes record, List<Row> documentRows, BinaryWriter writer) {
+    private static void writeDocument(
+            Bytes record, List<Row> documentRows, DocumentEvaluator.RowCompression compression, BinaryWriter writer) {
         writer.writeVarLong(documentRows.size());
         if (documentRows.isEmpty()) {
             writer.writeBytes(record);
@@ -135,7 +143,8 @@ public final class EncodedChunk {
             boolean isRepeated = row.rowKey() == previousKey;
             writer.writeString(row.bucket()).writeBoolean(isRepeated);
             if (!isRepeated) {
-                writer.writeBytes(row.rowKey()).writeBytes(row.data()).writeLong(row.hash());
+                Bytes data = compression.compressRow(row.bucket(), RowKey.decodeTable(row.rowKey()), row.data());
+                writer.writeBytes(row.rowKey()).writeBytes(data).writeLong(row.hash());
             }
             previousKey = row.rowKey();
         }

@@ -29,6 +29,7 @@ import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.Source;
+import io.sentinelsync.stream.compression.RowCompressor;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
@@ -209,6 +210,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
                 RulesCompiler.compileRules(stream.checkBucketFormat().rulesText(), stream.ruleSet(), database);
         return new CompiledRules(
                 rules,
-                new DocumentEvaluator(rules::evaluateDocument, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE));
+                new DocumentEvaluator(rules::evaluateDocument, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE)
+                        .withCompression(new RowCompressor(stream.id(), metadata, blockingPool)::compressRow));
     }
 }

@@ -174,7 +174,7 @@ class ReplicatorServiceIT {
         });
 
         writeOrder(1, "ana", "b".repeat(15_000_000));
-        assertThat(readOperations(3).stream().map(operation -> operation.data().length() / 1_000_000))
+        assertThat(readOperations(3).stream().map(operation -> operation.getPlainDataLength() / 1_000_000))
                 .containsExactly(15, 0, 15);
         assertThat(waitForState(StreamState.STREAMING).rejectedDocuments()).isEmpty();
     }

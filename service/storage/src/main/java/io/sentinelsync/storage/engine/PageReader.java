@@ -47,10 +47,8 @@ final class PageReader {
         // A client that reconnects still receives each recent write, as it would have on the connection that it lost.
         boolean isBulkDownload = start.opId() == 0 || range.continuation().length() > 0;
         skipSupersededEntries(isBulkDownload ? view.throughOpId() : bounds.horizonOpId(), start.opId() == 0);
-        truncateEntries(maxBytes);
 
-        List<Operation> operations = new ArrayList<>(entries.size() + 2);
-        entries.forEach(entry -> operations.add(payloads.readOperation(view.keys(), entry)));
+        List<Operation> operations = readOperations(maxBytes, payloads);
         int omittedChecksum = end.checksum()
                 - start.checksum()
                 - entries.stream().mapToInt(IndexEntry::checksum).sum();
@@ -134,18 +132,21 @@ final class PageReader {
                 superseders.isSuperseded(entry) || (clientIsEmpty && entry.isRemove() && entry.opId() <= throughOpId));
     }
 
-    private void truncateEntries(long maxBytes) {
+    /** Ends the page at {@code maxBytes} of plain rows, because that is what the gateway holds and sends. */
+    private List<Operation> readOperations(long maxBytes, PayloadReader payloads) {
+        List<Operation> operations = new ArrayList<>(entries.size() + 2);
         long bytes = 0;
-        for (int index = 0; index < entries.size() - 1; index++) {
+        for (int index = 0; index < entries.size(); index++) {
             IndexEntry entry = entries.get(index);
-            bytes += IndexEntry.ENCODED_BYTES
-                    + entry.payloadBytes()
-                    + entry.removedRowKey().length();
-            if (bytes >= maxBytes) {
+            Operation operation = payloads.readOperation(view.keys(), entry);
+            operations.add(operation);
+            bytes += IndexEntry.ENCODED_BYTES + operation.rowKey().length() + operation.getPlainDataLength();
+            if (bytes >= maxBytes && index < entries.size() - 1) {
                 end = entry.getPosition();
                 entries.subList(index + 1, entries.size()).clear();
             }
         }
+        return operations;
     }
 
     private void insertClear(List<Operation> operations, int checksum) {

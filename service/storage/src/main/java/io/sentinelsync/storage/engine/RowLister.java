@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.engine;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.rocksdb.RocksReader;
 import io.sentinelsync.stream.Operation;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Builds one {@link RowPage}. Its limits count only live rows, so the result does not depend on compaction progress. */
@@ -18,13 +20,20 @@ final class RowLister {
 
     private final RocksReader reader;
     private final PayloadReader payloads;
+    private final Function<Operation, Bytes> plainRowReader;
     private final int maxRowCount;
     private final long throughOpId;
     private final List<RowPage.Row> rows = new ArrayList<>();
     private final Map<String, Integer> bucketChecksums = new LinkedHashMap<>();
     private long payloadBytes;
 
-    RowLister(RocksReader reader, PayloadReader payloads, EngineLimits limits, long throughOpId) {
+    RowLister(
+            RocksReader reader,
+            PayloadReader payloads,
+            EngineLimits limits,
+            long throughOpId,
+            Function<Operation, Bytes> plainRowReader) {
+        this.plainRowReader = plainRowReader;
         this.payloads = payloads;
         this.reader = reader;
         this.throughOpId = throughOpId;
@@ -83,7 +92,7 @@ final class RowLister {
                     put.bucket(),
                     put.opId(),
                     RowKey.decode(put.rowKey()),
-                    put.data().computeHash()));
+                    plainRowReader.apply(put).computeHash()));
         }
         return endOpId;
     }

@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.engine;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rocksdb.RocksSnapshot;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
@@ -8,6 +9,7 @@ import io.sentinelsync.stream.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Answers reads from one state of a store. A result is empty if its partition is not complete in that state. */
 public final class StoreSnapshot implements AutoCloseable {
@@ -41,7 +43,7 @@ public final class StoreSnapshot implements AutoCloseable {
                     .map(view -> new PageReader(view, limits, bounds).readPage(range, remainingBytes, payloads));
             if (page.isPresent()) {
                 usedBytes += page.get().operations().stream()
-                        .mapToLong(Operation::estimateSize)
+                        .mapToLong(Operation::estimatePlainSize)
                         .sum();
             }
             pages.add(page);
@@ -49,10 +51,11 @@ public final class StoreSnapshot implements AutoCloseable {
         return pages;
     }
 
-    /** Lists the rows after {@code cursor} that exist at {@code throughOpId}. All intact replicas give the same page. */
-    public Optional<RowPage> listRows(RowCursor cursor, long throughOpId) {
+    /** Lists the rows after {@code cursor} that exist at {@code throughOpId}. All intact replicas give the same page.
+     * Its hashes cover the results of {@code plainRowReader}. */
+    public Optional<RowPage> listRows(RowCursor cursor, long throughOpId, Function<Operation, Bytes> plainRowReader) {
         return partitions.isComplete(cursor.partition())
-                ? Optional.of(new RowLister(snapshot, payloads, limits, throughOpId).listRows(cursor))
+                ? Optional.of(new RowLister(snapshot, payloads, limits, throughOpId, plainRowReader).listRows(cursor))
                 : Optional.empty();
     }
 

@@ -2,6 +2,7 @@ package io.sentinelsync.storage.replica;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -11,6 +12,8 @@ import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.CompactionBounds;
 import io.sentinelsync.storage.engine.StoreSnapshot;
 import io.sentinelsync.storage.protocol.StorageMethods;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.compression.RowDecompressor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +76,10 @@ public final class RequestHandlers implements AutoCloseable {
                         request.point(),
                         (snapshot, bounds) -> request.items().stream()
                                 .map(cursor -> snapshot.listRows(
-                                        cursor, request.point().throughOpId()))
+                                        cursor,
+                                        request.point().throughOpId(),
+                                        createRowReader(
+                                                environment, request.point().streamId())))
                                 .toList()));
         rpc.register(
                 StorageMethods.OPEN_COPY,
@@ -107,6 +113,15 @@ public final class RequestHandlers implements AutoCloseable {
                     pool.permits().release();
                     pool.timer().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
                 });
+    }
+
+    /** The result blocks while it reads a dictionary that this node's copy of the metadata lacks. */
+    private static Function<Operation, Bytes> createRowReader(ReplicaEnvironment environment, StreamId streamId) {
+        var decompressor = new RowDecompressor(streamId, environment.cluster.getMetadata());
+        return put -> {
+            decompressor.loadDictionaries(List.of(put)).join();
+            return decompressor.decompressRow(put.data());
+        };
     }
 
     private ActiveStore getStore(StreamId streamId) {

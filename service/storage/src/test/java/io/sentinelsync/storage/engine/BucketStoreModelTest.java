@@ -204,8 +204,10 @@ class BucketStoreModelTest {
                 StoreSnapshot second = replicas.get(1).store.openSnapshot()) {
             RowCursor cursor = RowCursor.atStart(Buckets.getPartition(bucket));
             while (cursor != null) {
-                RowPage page = first.listRows(cursor, checkpointId).orElseThrow();
-                assertThat(second.listRows(cursor, checkpointId)).contains(page);
+                RowPage page =
+                        first.listRows(cursor, checkpointId, Operation::data).orElseThrow();
+                assertThat(second.listRows(cursor, checkpointId, Operation::data))
+                        .contains(page);
                 page.rows().stream().filter(row -> row.bucket().equals(bucket)).forEach(row -> opIds.add(row.opId()));
                 cursor = page.next();
             }

@@ -1,0 +1,71 @@
+package io.sentinelsync.stream.compression;
+
+import com.github.luben.zstd.ZstdDictCompress;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.RowDictionary;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.stream.RowHeader;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Compresses the rows of one stream on a leader or a scan worker. It uses only dictionaries that it has read from the
+ * metadata, so each is durable before a row names it. Until a table has one, its rows are compressed without. Thread-safe and
+ * non-blocking.
+ */
+public final class RowCompressor {
+    /** The header and the frame take about a quarter of a row of this size. */
+    private static final int MIN_ROW_BYTES = 64;
+
+    private record Dictionary(int id, ZstdDictCompress content) {}
+
+    private final StreamId streamId;
+    private final Metadata metadata;
+    private final DictionaryTrainer trainer;
+    private final Map<String, Dictionary> dictionariesByTable = new ConcurrentHashMap<>();
+
+    private volatile long loadedMetadataVersion = -1;
+
+    /** {@code trainingExecutor} runs one task of some tens of milliseconds for each table that lacks a dictionary. */
+    public RowCompressor(StreamId streamId, Metadata metadata, Executor trainingExecutor) {
+        this.streamId = streamId;
+        this.metadata = metadata;
+        trainer = new DictionaryTrainer(streamId, metadata, trainingExecutor);
+    }
+
+    /** Returns {@code plain} itself for a lookup row, below feature level 3, and if compression does not shorten it. */
+    public Bytes compressRow(String bucket, String table, Bytes plain) {
+        MetadataSnapshot snapshot = metadata.getSnapshot();
+        if (plain.length() < MIN_ROW_BYTES || Buckets.isLookup(bucket) || !snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+            return plain;
+        }
+        if (snapshot.getVersion() > loadedMetadataVersion) {
+            loadDictionaries(snapshot);
+        }
+
+        Dictionary dictionary = dictionariesByTable.get(table);
+        if (dictionary == null && dictionariesByTable.size() < DictionaryTrainer.MAX_DICTIONARY_COUNT) {
+            trainer.addSample(table, plain);
+        }
+        Bytes compressed = dictionary == null
+                ? RowCodec.compressRow(plain, RowHeader.NO_DICTIONARY, null)
+                : RowCodec.compressRow(plain, dictionary.id(), dictionary.content());
+        return compressed.length() < plain.length() ? compressed : plain;
+    }
+
+    private void loadDictionaries(MetadataSnapshot snapshot) {
+        for (RowDictionary stored : RowDictionary.listDictionaries(snapshot, streamId)) {
+            dictionariesByTable.computeIfAbsent(stored.table(), table -> {
+                trainer.discardSamples(table);
+                return new Dictionary(
+                        stored.id(), new ZstdDictCompress(stored.decodeContent(), RowCodec.COMPRESSION_LEVEL));
+            });
+        }
+        loadedMetadataVersion = snapshot.getVersion();
+    }
+}
