@@ -1,6 +1,7 @@
 package io.sentinelsync.core;
 
 import com.google.common.util.concurrent.RateLimiter;
+import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,26 @@ public final class PeriodicTasks {
     public static ScheduledFuture<?> scheduleAtFixedRate(
             ScheduledExecutorService executor, Runnable task, long initialDelay, long period, TimeUnit unit) {
         return executor.scheduleAtFixedRate(guardTask(task), initialDelay, period, unit);
+    }
+
+    /**
+     * Like {@link #scheduleAtFixedRate}, at multiples of {@code period} on the monotonic clock. All such tasks of a thread
+     * then share one wake-up, which costs more than a short task does.
+     */
+    public static ScheduledFuture<?> scheduleAligned(
+            ScheduledExecutorService executor, Runnable task, Duration period) {
+        long periodNanos = period.toNanos();
+        return scheduleAtFixedRate(
+                executor,
+                task,
+                alignDelay(System.nanoTime(), periodNanos, periodNanos),
+                periodNanos,
+                TimeUnit.NANOSECONDS);
+    }
+
+    /** Shortens {@code delayNanos} by less than {@code slotNanos}, so that it ends at a multiple of {@code slotNanos}. */
+    public static long alignDelay(long nowNanos, long delayNanos, long slotNanos) {
+        return delayNanos - Math.floorMod(nowNanos + delayNanos, slotNanos);
     }
 
     /** Logs an exception. An error goes to the thread's uncaught exception handler, which stops a node. */

@@ -12,6 +12,13 @@ import org.junit.jupiter.api.Test;
 
 class PeriodicTasksTest {
     @Test
+    void alignsDelayToPrecedingSlotAlsoOnNegativeClock() {
+        assertThat(PeriodicTasks.alignDelay(1_030, 250, 100)).isEqualTo(170);
+        assertThat(PeriodicTasks.alignDelay(1_000, 100, 100)).isEqualTo(100);
+        assertThat(PeriodicTasks.alignDelay(-1_030, 100, 100)).isEqualTo(30);
+    }
+
+    @Test
     void repeatsTaskAfterExceptionAndReportsError() throws Exception {
         var reported = new CompletableFuture<Throwable>();
         ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()

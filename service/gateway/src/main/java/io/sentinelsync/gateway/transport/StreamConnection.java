@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
@@ -40,7 +41,7 @@ abstract class StreamConnection implements SessionOutput {
     private static final int EXPIRY_NOTICE_SECONDS = 60;
 
     /** Keepalives that are due in the same slot share one wake-up of the event loop. */
-    private static final long TIMER_SLOT_MILLIS = 20;
+    private static final long TIMER_SLOT_MILLIS = 100;
 
     private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
     private static final long MAX_START_DELAY_MILLIS = 10_000;
@@ -284,12 +285,13 @@ abstract class StreamConnection implements SessionOutput {
 
     /** The interval is random, so that tablets which connected together spread out. It is below the SDKs' 30 s refresh margin. */
     private void scheduleKeepalive(long silentMillis) {
-        long nowMillis = System.currentTimeMillis();
-        long dueMillis = nowMillis
-                - silentMillis
-                + ThreadLocalRandom.current().nextLong(MIN_KEEPALIVE_MILLIS, MAX_KEEPALIVE_MILLIS);
-        dueMillis = Math.min(dueMillis - dueMillis % TIMER_SLOT_MILLIS, expiresAtMillis);
-        timer = channel.eventLoop().schedule(this::sendKeepalive, dueMillis - nowMillis, MILLISECONDS);
+        long intervalMillis = ThreadLocalRandom.current().nextLong(MIN_KEEPALIVE_MILLIS, MAX_KEEPALIVE_MILLIS);
+        long expiryNanos = MILLISECONDS.toNanos(expiresAtMillis - System.currentTimeMillis());
+        long delayNanos = PeriodicTasks.alignDelay(
+                System.nanoTime(),
+                MILLISECONDS.toNanos(intervalMillis - silentMillis),
+                MILLISECONDS.toNanos(TIMER_SLOT_MILLIS));
+        timer = channel.eventLoop().schedule(this::sendKeepalive, Math.min(delayNanos, expiryNanos), NANOSECONDS);
     }
 
     private void sendKeepalive() {

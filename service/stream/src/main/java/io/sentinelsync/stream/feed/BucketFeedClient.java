@@ -113,12 +113,9 @@ final class BucketFeedClient implements BucketFeed {
         this.executor = executor;
         this.listener = listener;
         this.stageTimer = stageTimer;
-        timer = PeriodicTasks.scheduleTask(
-                rpc.getEventLoops(),
-                () -> executor.execute(this::handleTick),
-                0,
-                FeedProtocol.HEARTBEAT_INTERVAL.toMillis(),
-                TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleAligned(
+                rpc.getEventLoops(), () -> executor.execute(this::handleTick), FeedProtocol.HEARTBEAT_INTERVAL);
+        executor.execute(this::handleTick);
     }
 
     @Override
