@@ -10,6 +10,7 @@ public final class BenchWorkloads {
 
     /** Returns a small workload with the top-level fields of {@code scenario}, which must include duration_s. */
     public static String extendLightLoad(String scenario) throws IOException {
-        return Resources.toString(Resources.getResource("io/sentinelsync/cli/light-load.yaml"), UTF_8) + scenario;
+        return Resources.toString(Resources.getResource("io/sentinelsync/integration/light-load.yaml"), UTF_8)
+                + scenario;
     }
 }

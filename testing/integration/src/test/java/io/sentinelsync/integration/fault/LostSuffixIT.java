@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +77,8 @@ class LostSuffixIT extends FaultClusterFixture {
         startWithoutBumps();
         sendStreamCommand(oldStreamId, "pause");
         simulator.clearFaults();
+        // The restored source refuses the candidate's position, which the third node's spool may still hold.
+        sendStreamCommand(waitForStreamThatAwaitsSpool(), "resnapshot");
         routeUsersToCandidate(100);
 
         writeNote("edited", "after the restore");
@@ -124,6 +127,22 @@ class LostSuffixIT extends FaultClusterFixture {
         simulator.injectFault(new Fault.FailCommands(List.of("findAndModify", "aggregate"), 262, 1, UNTIL_CLEARED));
         startNodes(listNodes().subList(0, 2));
         requestNodeIndexes = List.of(0, 1);
+    }
+
+    private String waitForStreamThatAwaitsSpool() {
+        return await().atMost(TIMEOUT)
+                .until(
+                        () -> cluster.getAdmin()
+                                .getStatus()
+                                .path("streams")
+                                .valueStream()
+                                .filter(stream ->
+                                        stream.path("reasonCode").asText().equals("SPOOL_AWAITED"))
+                                .findFirst(),
+                        Optional::isPresent)
+                .orElseThrow()
+                .required("id")
+                .asText();
     }
 
     private boolean isRefusedForLackOfHead() throws IOException, InterruptedException {

@@ -3,6 +3,8 @@ package io.sentinelsync.integration.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.bench.fault.DiskFaults;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
@@ -43,6 +45,15 @@ class RecoveryIT extends FaultClusterFixture {
         simulator.injectFault(new Fault.FailCommands(List.of("count"), 262, 1, UNTIL_CLEARED));
         simulator.injectFault(new Fault.InvalidateStream(ALL_STREAMS));
         startNodes(members.subList(1, 2));
+        // The stopped node's spool may hold the position, so only the operator can start the re-snapshot.
+        JsonNode stalled =
+                waitForStream(stream -> stream.path("reasonCode").asText().equals("SPOOL_AWAITED"));
+        assertThat(countResnapshots(stalled)).isZero();
+        cluster.getAdmin()
+                .sendRequest(
+                        "POST",
+                        AdminClient.formatPath("streams", stalled.required("id").asText(), "resnapshot"),
+                        null);
         waitForStream(stream -> countResnapshots(stream) > 0);
 
         cluster.killNode(listNodes().get(GATEWAY_INDEX));
