@@ -3,6 +3,7 @@ package io.sentinelsync.storage.engine;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rocksdb.RocksReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,10 @@ final class BucketHead {
     EntryTotals unswept = EntryTotals.ZERO;
 
     final List<IndexEntry> tail = new ArrayList<>();
+
+    static BucketHead readFrom(RocksReader reader, BucketKeys keys) {
+        return decode(reader.get(Families.HEADS, keys.getHeadKey()));
+    }
 
     static BucketHead decode(byte @Nullable [] value) {
         var head = new BucketHead();

@@ -46,6 +46,10 @@ final class BucketKeys {
         return partition;
     }
 
+    int getNameHash() {
+        return nameHash;
+    }
+
     byte[] getHeadKey() {
         return headKey;
     }

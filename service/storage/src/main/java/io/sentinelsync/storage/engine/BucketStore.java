@@ -14,7 +14,7 @@ import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.StreamHead;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
@@ -30,9 +30,13 @@ public final class BucketStore implements AutoCloseable {
     private static final StateRecord<PartitionState> PARTITIONS =
             new StateRecord<>("partitions", new Codec<>(PartitionState::writeTo, PartitionState::readFrom));
 
+    /** A head from a cursor that was opened after {@link #getHeadWriteCount} had returned {@code headWriteCount}. */
+    record ScannedHead(BucketHead head, long headWriteCount) {}
+
     private final RocksStore database;
     private final EngineLimits limits;
     private final PackLog packLog;
+    private final HeadWriteTracker headWrites;
 
     /** Orders appends against rewrites of bucket heads. Fair, so that compaction cannot starve the feed. */
     private final ReentrantLock writeLock = new ReentrantLock(true);
@@ -58,6 +62,7 @@ public final class BucketStore implements AutoCloseable {
         this.database = database;
         this.limits = limits;
         packLog = new PackLog(database, limits);
+        headWrites = new HeadWriteTracker(limits.tailEntryCount());
         head = HEAD.readValue(database).orElse(StreamHead.INITIAL);
         partitions = PARTITIONS.readValue(database).orElse(PartitionState.EMPTY);
     }
@@ -84,12 +89,11 @@ public final class BucketStore implements AutoCloseable {
                 commitPartitions(batch, partitions.withSnapshotEnd(head.lastOpId()));
             }
             var writer = new EntryWriter(batch, partitions, limits, sharesRows);
-
-            Collection<BucketKeys> sampledBuckets = writer.writeOperations(entry.operations(), packLog);
+            List<BucketKeys> bucketsToCheck = writer.writeOperations(entry.operations(), packLog, headWrites);
             HEAD.writeValue(batch, entry.head());
             batch.commit();
             head = entry.head();
-            sampledBuckets.forEach(keys -> sealLongTail(batch, keys));
+            bucketsToCheck.forEach(keys -> sealLongTail(batch, keys));
         });
     }
 
@@ -259,17 +263,38 @@ public final class BucketStore implements AutoCloseable {
         return limits;
     }
 
+    long getHeadWriteCount() {
+        // The lock waits for a write that is counted and not committed yet.
+        writeLock.lock();
+        try {
+            return headWrites.getWriteCount();
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /** Reports that a compaction pass has sealed every long tail. */
+    void recordCompactionPass() {
+        writeLocked(batch -> headWrites.resetAppendCounts());
+    }
+
     /**
      * Runs and commits {@code body}, and returns its result. Returns false without running it if the bucket's partition
-     * is not complete or the partitions have changed since {@code generation}.
+     * is not complete or the partitions have changed since {@code generation}. The transaction uses and modifies the
+     * head of {@code scanned} if that is still current.
      */
-    boolean updateBucket(BucketKeys keys, long generation, Predicate<BucketTransaction> body) {
+    boolean updateBucket(BucketKeys keys, long generation, ScannedHead scanned, Predicate<BucketTransaction> body) {
         writeLock.lock();
         try (RocksBatch batch = database.createBatch()) {
             if (partitions.getGeneration() != generation || !partitions.isComplete(keys.getPartition())) {
                 return false;
             }
-            var transaction = new BucketTransaction(database, batch, keys, partitions, limits);
+            // Imports write heads without tracking them, but they end with a new generation.
+            BucketHead bucketHead = headWrites.isUnchangedSince(keys, scanned.headWriteCount())
+                    ? scanned.head()
+                    : BucketHead.readFrom(database, keys);
+            headWrites.recordWrite(keys);
+            var transaction = new BucketTransaction(database, batch, keys, bucketHead, partitions, limits);
             boolean result = body.test(transaction);
             transaction.commit(packLog);
             return result;
@@ -313,9 +338,9 @@ public final class BucketStore implements AutoCloseable {
     }
 
     private void sealLongTail(RocksBatch batch, BucketKeys keys) {
-        var transaction = new BucketTransaction(database, batch, keys, partitions, limits);
-        if (transaction.getHead().tail.size() >= limits.tailEntryCount()) {
-            transaction.sealTail(Long.MAX_VALUE);
+        var transaction =
+                new BucketTransaction(database, batch, keys, BucketHead.readFrom(database, keys), partitions, limits);
+        if (transaction.sealLongTail()) {
             transaction.commit(packLog);
         }
     }

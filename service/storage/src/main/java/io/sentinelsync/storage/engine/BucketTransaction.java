@@ -18,14 +18,20 @@ final class BucketTransaction {
     private final BucketHead head;
     private final List<PackLog.DeletedPayload> deletedPayloads = new ArrayList<>();
 
+    /** Takes ownership of {@code head}, which must equal the stored one. */
     BucketTransaction(
-            RocksReader reader, RocksBatch batch, BucketKeys keys, PartitionState partitions, EngineLimits limits) {
+            RocksReader reader,
+            RocksBatch batch,
+            BucketKeys keys,
+            BucketHead head,
+            PartitionState partitions,
+            EngineLimits limits) {
         this.partitions = partitions;
         this.reader = reader;
         this.batch = batch;
         this.keys = keys;
         this.limits = limits;
-        head = BucketHead.decode(reader.get(Families.HEADS, keys.getHeadKey()));
+        this.head = head;
     }
 
     BucketHead getHead() {
@@ -35,6 +41,15 @@ final class BucketTransaction {
     /** Moves the tail entries up to {@code throughOpId} into segments and history chunks. */
     void sealTail(long throughOpId) {
         writeSegments(moveTailToHistory(throughOpId));
+    }
+
+    /** Seals the whole tail if it is long, and returns whether it was. */
+    boolean sealLongTail() {
+        boolean isLong = CompactionPolicy.hasLongTail(head, limits);
+        if (isLong) {
+            sealTail(Long.MAX_VALUE);
+        }
+        return isLong;
     }
 
     /** Seals and sweeps through {@code horizonOpId} with the whole index in memory. */

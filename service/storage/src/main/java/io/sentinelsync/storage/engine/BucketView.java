@@ -21,8 +21,7 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
     }
 
     static BucketView open(RocksReader reader, BucketKeys keys, long throughOpId) {
-        return new BucketView(
-                reader, keys, BucketHead.decode(reader.get(Families.HEADS, keys.getHeadKey())), throughOpId);
+        return new BucketView(reader, keys, BucketHead.readFrom(reader, keys), throughOpId);
     }
 
     BucketSummary readSummary() {

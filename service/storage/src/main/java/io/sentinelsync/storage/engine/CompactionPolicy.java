@@ -10,7 +10,12 @@ final class CompactionPolicy {
     static boolean needsMaintenance(BucketHead head, CompactionBounds bounds, EngineLimits limits) {
         return needsSweep(head, bounds)
                 || needsExpiry(head, bounds)
+                || hasLongTail(head, limits)
                 || head.getTailThrough(bounds.horizonOpId()).size() >= limits.tailEntryCount() / 2;
+    }
+
+    static boolean hasLongTail(BucketHead head, EngineLimits limits) {
+        return head.tail.size() >= limits.tailEntryCount();
     }
 
     /**

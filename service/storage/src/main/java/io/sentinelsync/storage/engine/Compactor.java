@@ -48,6 +48,7 @@ public final class Compactor {
             passGeneration = partitions.getGeneration();
             startKey = BucketKeys.getPartitionKey(0);
         }
+        long headWriteCount = store.getHeadWriteCount();
         try (RocksCursor cursor = store.getDatabase().openCursor(Families.HEADS, startKey, null)) {
             for (int count = 0; count < bucketCount && cursor.isValid(); count++, cursor.next()) {
                 BucketHead head = BucketHead.decode(cursor.getValue());
@@ -56,11 +57,15 @@ public final class Compactor {
                                     BucketKeys.fromKey(cursor.getKey()),
                                     bounds,
                                     partitions.getGeneration(),
+                                    new BucketStore.ScannedHead(head, headWriteCount),
                                     isInterrupted)
-                            .compactBucket(head);
+                            .compactBucket();
                 }
             }
             nextKey = cursor.isValid() ? cursor.getKey() : null;
+        }
+        if (nextKey == null) {
+            store.recordCompactionPass();
         }
         return nextKey != null;
     }
@@ -76,30 +81,41 @@ public final class Compactor {
         private final BucketKeys keys;
         private final CompactionBounds bounds;
         private final long generation;
+        private final BucketStore.ScannedHead scanned;
         private final BooleanSupplier isInterrupted;
         private long sweepPosition;
 
-        BucketJob(BucketKeys keys, CompactionBounds bounds, long generation, BooleanSupplier isInterrupted) {
+        BucketJob(
+                BucketKeys keys,
+                CompactionBounds bounds,
+                long generation,
+                BucketStore.ScannedHead scanned,
+                BooleanSupplier isInterrupted) {
+            this.scanned = scanned;
             this.keys = keys;
             this.bounds = bounds;
             this.generation = generation;
             this.isInterrupted = isInterrupted;
         }
 
-        void compactBucket(BucketHead scannedHead) {
-            boolean needsSweep = CompactionPolicy.needsSweep(scannedHead, bounds);
+        void compactBucket() {
+            // The first transaction can modify the scanned head.
+            boolean needsSweep = CompactionPolicy.needsSweep(scanned.head(), bounds);
+            boolean expiryRemains = CompactionPolicy.needsExpiry(scanned.head(), bounds);
             boolean sweepRemains = runTransaction(transaction -> {
-                if (needsSweep && transaction.getHead().stored.count() <= limits.pageEntryCount()) {
+                boolean sweepsAtOnce =
+                        needsSweep && transaction.getHead().stored.count() <= limits.pageEntryCount();
+                if (sweepsAtOnce) {
                     transaction.sweepAllSegments(bounds.horizonOpId());
-                    return false;
+                } else {
+                    transaction.sealTail(bounds.horizonOpId());
                 }
-                transaction.sealTail(bounds.horizonOpId());
-                return needsSweep;
+                transaction.sealLongTail();
+                return needsSweep && !sweepsAtOnce;
             });
             while (sweepRemains) {
                 sweepRemains = sweepIncrementally();
             }
-            boolean expiryRemains = CompactionPolicy.needsExpiry(scannedHead, bounds);
             while (expiryRemains) {
                 expiryRemains = runTransaction(transaction -> transaction.expireHistory(bounds.getExpiryOpId()));
             }
@@ -127,7 +143,7 @@ public final class Compactor {
 
         private Sweep planSweep() {
             try (RocksSnapshot snapshot = store.getDatabase().openSnapshot()) {
-                BucketHead head = BucketHead.decode(snapshot.get(Families.HEADS, keys.getHeadKey()));
+                BucketHead head = BucketHead.readFrom(snapshot, keys);
                 var sweep = new Sweep(head, bounds.horizonOpId());
                 new BucketView(snapshot, keys, head, sweep.getHorizonOpId())
                         .visitEntries(head.sweptOpId, entry -> sweep.addEntryWithLimit(entry, limits.sweepRowCount()));
@@ -136,7 +152,7 @@ public final class Compactor {
         }
 
         private boolean runTransaction(Predicate<BucketTransaction> body) {
-            return !isInterrupted.getAsBoolean() && store.updateBucket(keys, generation, body);
+            return !isInterrupted.getAsBoolean() && store.updateBucket(keys, generation, scanned, body);
         }
     }
 }

@@ -8,12 +8,9 @@ import io.sentinelsync.rocksdb.RocksBatch;
 import io.sentinelsync.stream.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** Adds the operations of one feed entry to a batch, without reading the database. */
@@ -21,13 +18,21 @@ final class EntryWriter {
     /** From this size, which only a snapshot or a backlog reaches, a second thread builds the tails. */
     private static final int MIN_PARALLEL_OPERATION_COUNT = 1024;
 
-    private record Tail(BucketKeys keys, BinaryWriter records) {}
+    /** The entries that are appended to one bucket. */
+    private static final class Tail {
+        final BucketKeys keys;
+        final BinaryWriter records = new BinaryWriter(IndexEntry.ENCODED_BYTES);
+        int entryCount;
+
+        Tail(String bucket) {
+            keys = new BucketKeys(bucket);
+        }
+    }
 
     private final RocksBatch batch;
     private final PartitionState partitions;
     private final EngineLimits limits;
     private final boolean sharesRows;
-    private final Map<String, BucketKeys> sampledBuckets = new HashMap<>();
 
     EntryWriter(RocksBatch batch, PartitionState partitions, EngineLimits limits, boolean sharesRows) {
         this.sharesRows = sharesRows;
@@ -36,19 +41,21 @@ final class EntryWriter {
         this.limits = limits;
     }
 
-    /**
-     * Returns the buckets whose tail length the caller should check. Sampling bounds tails without a read per operation
-     * or a counter per bucket.
-     */
-    Collection<BucketKeys> writeOperations(List<Operation> operations, PackLog packLog) {
+    /** Returns the buckets whose tail length the caller should check. */
+    List<BucketKeys> writeOperations(List<Operation> operations, PackLog packLog, HeadWriteTracker headWrites) {
         CompletableFuture<List<Tail>> tails = operations.size() < MIN_PARALLEL_OPERATION_COUNT
                 ? CompletableFuture.completedFuture(buildTails(operations))
                 : CompletableFuture.supplyAsync(() -> buildTails(operations));
         writePayloads(operations, packLog);
+        List<BucketKeys> bucketsToCheck = new ArrayList<>();
         for (Tail tail : tails.join()) {
-            batch.merge(Families.HEADS, tail.keys().getHeadKey(), tail.records().toArray());
+            batch.merge(Families.HEADS, tail.keys.getHeadKey(), tail.records.toArray());
+            if (headWrites.recordAppend(tail.keys, tail.entryCount)
+                    && partitions.isComplete(tail.keys.getPartition())) {
+                bucketsToCheck.add(tail.keys);
+            }
         }
-        return sampledBuckets.values();
+        return bucketsToCheck;
     }
 
     private void writePayloads(List<Operation> operations, PackLog packLog) {
@@ -101,21 +108,15 @@ final class EntryWriter {
     private List<Tail> buildTails(List<Operation> operations) {
         Map<String, Tail> tails = Maps.newHashMapWithExpectedSize(operations.size());
         for (Operation operation : operations) {
-            Tail tail = tails.computeIfAbsent(
-                    operation.bucket(),
-                    bucket -> new Tail(new BucketKeys(bucket), new BinaryWriter(IndexEntry.ENCODED_BYTES)));
-            int partition = tail.keys().getPartition();
-            if (partitions.acceptsOperation(partition, operation.opId())) {
-                BucketHead.writeTailRecord(IndexEntry.fromOperation(operation), tail.records());
-                if (new SplittableRandom(operation.opId()).nextInt(limits.tailEntryCount()) == 0
-                        && partitions.isComplete(partition)) {
-                    sampledBuckets.put(operation.bucket(), tail.keys());
-                }
+            Tail tail = tails.computeIfAbsent(operation.bucket(), Tail::new);
+            if (partitions.acceptsOperation(tail.keys.getPartition(), operation.opId())) {
+                BucketHead.writeTailRecord(IndexEntry.fromOperation(operation), tail.records);
+                tail.entryCount++;
             }
         }
         return tails.values().stream()
-                .filter(tail -> tail.records().size() > 0)
-                .sorted(Comparator.comparing(tail -> tail.keys().getHeadKey(), Arrays::compareUnsigned))
+                .filter(tail -> tail.entryCount > 0)
+                .sorted(Comparator.comparing(tail -> tail.keys.getHeadKey(), Arrays::compareUnsigned))
                 .toList();
     }
 }

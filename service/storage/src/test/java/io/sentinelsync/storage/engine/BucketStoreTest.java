@@ -21,11 +21,14 @@ import io.sentinelsync.stream.Operation;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BucketStoreTest {
     private static final String BUCKET = "jobs[\"u1\"]";
@@ -174,6 +177,41 @@ class BucketStoreTest {
                 .doesNotContain(Operation.Kind.CLEAR)
                 .filteredOn(Operation.Kind.PUT::equals)
                 .hasSize(10_000);
+    }
+
+    @Test
+    void compactionKeepsOperationsThatAreAppliedAfterItsScan() {
+        IntStream.range(0, 10).forEach(update -> model.putRow(BUCKET, 0, 10));
+        bounds = new CompactionBounds(publishCheckpoint(), 0);
+        var transactionCount = new AtomicInteger();
+
+        new Compactor(store).compactBuckets(bounds, Integer.MAX_VALUE, () -> {
+            model.putRow(BUCKET, transactionCount.incrementAndGet(), 10);
+            publishCheckpoint();
+            return false;
+        });
+
+        assertThat(transactionCount).hasPositiveValue();
+        assertThat(syncClient(new ModelClient(BUCKET)))
+                .filteredOn(Operation.Kind.PUT::equals)
+                .hasSize(1 + transactionCount.get());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundsTailAboveHorizon(boolean runsCompactionPasses) {
+        model.putRow("other", 0, 10);
+        long horizonOpId = publishCheckpoint();
+        for (int entryCount = 0; entryCount < 100; entryCount++) {
+            IntStream.range(0, 20).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+            publishCheckpoint();
+            if (runsCompactionPasses) {
+                compactStore(horizonOpId, 0);
+            }
+
+            assertThat(BucketHead.readFrom(store.getDatabase(), new BucketKeys(BUCKET)).tail)
+                    .hasSizeLessThan(EngineLimits.DEFAULT.tailEntryCount());
+        }
     }
 
     @Test
