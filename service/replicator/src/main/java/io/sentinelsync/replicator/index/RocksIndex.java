@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
 public final class RocksIndex implements IndexReader, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RocksIndex.class);
     private static final String CORRUPTION_MARKER = "CORRUPTED";
-    private static final long MAX_FILTER_BYTES = MemoryBudget.KEY_FILTER.getBytes();
+    private static final int BATCH_BYTES = (int) Math.min(2 << 20, MemoryBudget.KEY_FILTER.getBytes() / 32);
+
+    /** The write-behind buffer takes up to eight batches of the budget, with its hash tables and unused capacity. */
+    private static final long MAX_FILTER_BYTES = MemoryBudget.KEY_FILTER.getBytes() - 8L * BATCH_BYTES;
 
     private static final RocksFamily FAMILY =
             new RocksFamily(RocksFamily.DEFAULT.name(), RocksFamily.DEFAULT.blockBytes(), RocksIndex::configureFamily);
@@ -35,24 +38,30 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     private final RocksResources resources;
     private final Path directory;
     private final Path databaseDirectory;
-    private final Executor scanExecutor;
+    private final Executor backgroundExecutor;
+    private final WriteBehindBuffer buffer;
 
     private volatile RocksStore store;
     private volatile KeyFilter keyFilter;
     private volatile boolean isCorrupted;
 
     /** Opens the index in {@code directory}. A corrupted one is emptied, and the log or a peer then rebuilds it. */
-    public RocksIndex(RocksResources resources, Path directory, Executor scanExecutor) throws IOException {
-        this.scanExecutor = scanExecutor;
+    public RocksIndex(RocksResources resources, Path directory, Executor backgroundExecutor) throws IOException {
+        this.backgroundExecutor = backgroundExecutor;
+        buffer = new WriteBehindBuffer(BATCH_BYTES, backgroundExecutor, this::writeBatch);
         this.resources = resources;
         this.directory = directory;
         databaseDirectory = directory.resolve("index");
         store = openIntactStore();
-        keyFilter = new KeyFilter(store, FAMILY, scanExecutor, MAX_FILTER_BYTES);
+        keyFilter = new KeyFilter(store, FAMILY, backgroundExecutor, MAX_FILTER_BYTES);
     }
 
     @Override
     public @Nullable Bytes readValue(Bytes key) {
+        IndexChange buffered = buffer.findChange(key);
+        if (buffered != null) {
+            return buffered.value();
+        }
         if (!keyFilter.mightContain(key)) {
             return null;
         }
@@ -70,6 +79,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     @Override
     public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
+        buffer.drainRange(start, end);
         NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
         try (RocksCursor cursor = store.openCursor(FAMILY, start.toArray(), end.toArray())) {
             for (; entries.size() < maxCount && cursor.isValid(); cursor.next()) {
@@ -83,22 +93,11 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     /** Applies {@code changes} atomically and in order. They are durable after the next {@link #flush}. */
     public void writeChanges(Iterable<IndexChange> changes) {
-        try (RocksBatch batch = store.createBatch()) {
-            for (IndexChange change : changes) {
-                Bytes value = change.value();
-                if (value == null) {
-                    batch.delete(FAMILY, change.key().toArray());
-                } else {
-                    batch.put(FAMILY, change.key().toArray(), value.toArray());
-                }
-            }
-            keyFilter.commitBatch(batch, changes);
-        } catch (ServiceException e) {
-            throw recordCorruption(e);
-        }
+        buffer.addChanges(changes);
     }
 
     public void flush() {
+        buffer.drainChanges();
         try {
             store.flush();
         } catch (ServiceException e) {
@@ -107,23 +106,26 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     }
 
     public void createCheckpoint(Path targetDirectory) {
+        buffer.drainChanges();
         store.createCheckpoint(targetDirectory);
     }
 
     /** Moves the checkpoint in {@code sourceDirectory} into use, or empties the index if it is null. */
     public void replaceDatabase(@Nullable Path sourceDirectory) throws IOException {
+        buffer.discardChanges();
         store.close();
         deleteDatabase();
         if (sourceDirectory != null) {
             DurableFiles.movePath(sourceDirectory, databaseDirectory);
         }
         RocksStore opened = openStore();
-        keyFilter = new KeyFilter(opened, FAMILY, scanExecutor, MAX_FILTER_BYTES);
+        keyFilter = new KeyFilter(opened, FAMILY, backgroundExecutor, MAX_FILTER_BYTES);
         store = opened;
         isCorrupted = false;
     }
 
     public long estimateRangeBytes(Bytes start, Bytes end) {
+        buffer.drainRange(start, end);
         return store.estimateRangeBytes(FAMILY, start.toArray(), end.toArray());
     }
 
@@ -147,6 +149,22 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         // With fewer runs, the large ones of a snapshot leave no room for small ones, and each flush rewrites all
         // updates.
         RocksFamily.useUniversalCompaction(options, 12, 100, 50);
+    }
+
+    private void writeBatch(List<IndexChange> changes) {
+        try (RocksBatch batch = store.createBatch()) {
+            for (IndexChange change : changes) {
+                Bytes value = change.value();
+                if (value == null) {
+                    batch.delete(FAMILY, change.key().toArray());
+                } else {
+                    batch.put(FAMILY, change.key().toArray(), value.toArray());
+                }
+            }
+            keyFilter.commitBatch(batch, changes);
+        } catch (ServiceException e) {
+            throw recordCorruption(e);
+        }
     }
 
     private RocksStore openIntactStore() throws IOException {
