@@ -38,7 +38,11 @@ import java.util.stream.Stream;
  */
 public final class LayoutBenchmark {
     private static final int ROWS_PER_BUCKET = Integer.getInteger("rowsPerBucket", 40);
-    private static final int MEDIAN_ROW_BYTES = Integer.getInteger("medianRowBytes", 970);
+
+    /** Rows of half the size that do not compress further, as at feature level 3. */
+    private static final boolean COMPRESSED_ROWS = Boolean.getBoolean("compressedRows");
+
+    private static final int MEDIAN_ROW_BYTES = Integer.getInteger("medianRowBytes", COMPRESSED_ROWS ? 470 : 970);
 
     /** The share of buckets that churn writes to. */
     private static final double HOT_SHARE = Integer.getInteger("hotPercent", 100) / 100.0;
@@ -52,7 +56,7 @@ public final class LayoutBenchmark {
     private static final int BATCHES_PER_SECOND = OPERATIONS_PER_SECOND / OPERATIONS_PER_BATCH;
 
     private final Random random = new Random(1);
-    private final byte[] text = Boolean.getBoolean("letters") ? generateLetters() : generateText();
+    private final byte[] text = COMPRESSED_ROWS ? generateRandomBytes() : Boolean.getBoolean("letters") ? generateLetters() : generateText();
     private final BucketStore store;
     private final int bucketCount;
 
@@ -97,16 +101,33 @@ public final class LayoutBenchmark {
         long startThreadNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         long startNanos = System.nanoTime();
         long startBytes = readWrittenBytes();
+        long startFlushNanos = readThreadCpuNanos("rocksdb:high");
+        long startCompactionNanos = readThreadCpuNanos("rocksdb:low");
         phase.run();
         System.out.printf(
-                "%s: %.1f us CPU/op (%.1f in the foreground), %d B written/op, %.0f op/s%n",
+                "%s: %.1f us CPU/op (%.1f in the foreground, %.1f in flushes, %.1f in compactions), %d B written/op, %.0f op/s%n",
                 name,
                 (system.getProcessCpuTime() - startCpuNanos) / 1e3 / operationCount,
                 (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startThreadNanos)
                         / 1e3
                         / operationCount,
+                (readThreadCpuNanos("rocksdb:high") - startFlushNanos) / 1e3 / operationCount,
+                (readThreadCpuNanos("rocksdb:low") - startCompactionNanos) / 1e3 / operationCount,
                 (readWrittenBytes() - startBytes) / operationCount,
                 operationCount * 1e9 / (System.nanoTime() - startNanos));
+    }
+
+    private static long readThreadCpuNanos(String threadName) throws IOException {
+        long nanos = 0;
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            for (Path thread : threads.toList()) {
+                if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
+                    String statistics = Files.readString(thread.resolve("schedstat"));
+                    nanos += Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
+                }
+            }
+        }
+        return nanos;
     }
 
     private static long readWrittenBytes() throws IOException {
@@ -287,6 +308,12 @@ public final class LayoutBenchmark {
 
     private static String formatBucket(int bucket) {
         return "work_orders|0[\"tablet-" + bucket + "\"]";
+    }
+
+    private byte[] generateRandomBytes() {
+        byte[] bytes = new byte[32 << 20];
+        random.nextBytes(bytes);
+        return bytes;
     }
 
     /** Returns independent letters like the simulator's text, which DEFLATE compresses by about 2.2. */
