@@ -26,7 +26,7 @@ final class FeedFollower {
     private final Consumer<FeedEntry> onApplied;
     private final Consumer<Throwable> onFailure;
     private final IndexWaiters waiters = new IndexWaiters();
-    private @Nullable Subscription subscription;
+    private volatile @Nullable Subscription subscription;
     private long purgedAtNanos;
     private volatile boolean behindLog;
 
@@ -46,7 +46,13 @@ final class FeedFollower {
     }
 
     CompletableFuture<Boolean> awaitIndex(long index, Duration timeout) {
-        return waiters.awaitIndex(index, timeout);
+        CompletableFuture<Boolean> reached = waiters.awaitIndex(index, timeout);
+        Subscription current = subscription;
+        PartitionFeed feed = current == null ? null : current.feed;
+        if (!reached.isDone() && feed != null) {
+            feed.requestIndex(index);
+        }
+        return reached;
     }
 
     /** Returns whether the last subscription found its next entry purged on every reachable member. */
@@ -86,8 +92,7 @@ final class FeedFollower {
     private final class Subscription implements PartitionListener {
         final BitSet partitions;
 
-        @Nullable
-        PartitionFeed feed;
+        volatile @Nullable PartitionFeed feed;
 
         Subscription(BitSet partitions) {
             this.partitions = partitions;

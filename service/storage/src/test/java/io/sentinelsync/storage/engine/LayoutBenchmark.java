@@ -19,6 +19,7 @@ import io.sentinelsync.stream.StreamState;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -121,9 +122,13 @@ public final class LayoutBenchmark {
         long nanos = 0;
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
+                try {
                 if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
                     String statistics = Files.readString(thread.resolve("schedstat"));
                     nanos += Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
+                }
+                } catch (NoSuchFileException e) {
+                    // A thread of the JVM has ended. RocksDB's threads do not.
                 }
             }
         }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -25,15 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Polls a member for a storage node. One read is in progress at a time, and overlaps the listener's previous batch. */
 final class PartitionFeedClient implements PartitionFeed {
-    /** Storage is off the confirmation path, so it trades this delay for fewer, larger writes. */
-    private static final long BATCH_INTERVAL_MILLIS = 120;
-
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration READ_TIMEOUT = Duration.ofMillis(700);
 
     private static final long SELECTION_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(150);
+
+    /** The last read that was scheduled after a batch, and its member. */
+    private record PacedRead(Address member, Future<?> timer) {}
 
     private final StreamId streamId;
     private final BitSet partitions;
@@ -46,6 +47,7 @@ final class PartitionFeedClient implements PartitionFeed {
     private final PartitionListener listener;
     private final EventLoop eventLoop;
     private final PartitionMemberSelector selector;
+    private final PartitionFeedPacer pacer = new PartitionFeedPacer(System.nanoTime());
     private final Set<Address> purgedMembers = new HashSet<>();
     private CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> headCheck = CompletableFuture.allOf();
@@ -53,6 +55,7 @@ final class PartitionFeedClient implements PartitionFeed {
     private long firstPurgeNanos;
     private CompletableFuture<Optional<Address>> selection = new CompletableFuture<>();
     private long selectedAtNanos;
+    private @Nullable PacedRead pacedRead;
 
     /** Recent timeouts. Each extends the next, so that a slow link can deliver a large batch. */
     private int timeoutCount;
@@ -79,6 +82,16 @@ final class PartitionFeedClient implements PartitionFeed {
         this.selector = new PartitionMemberSelector(rpc.getAddress());
         this.eventLoop = rpc.getEventLoops().next();
         eventLoop.execute(this::selectMember);
+    }
+
+    @Override
+    public void requestIndex(long logIndex) {
+        eventLoop.execute(() -> {
+            pacer.requestIndex(logIndex);
+            if (pacedRead != null && pacedRead.timer().cancel(false)) {
+                scheduleRead(pacedRead.member());
+            }
+        });
     }
 
     @Override
@@ -180,13 +193,19 @@ final class PartitionFeedClient implements PartitionFeed {
         purgedMembers.clear();
         position = merged.head().position();
         seenIndex.accumulateAndGet(position.index(), Math::max);
+        pacer.recordBatch(position.index(), merged.estimateSharedSize(), System.nanoTime());
         previousBatch = listener.onBatch(merged);
         if (batch.hasMore()) {
             continueReading(member);
         } else {
             timeoutCount = 0;
-            eventLoop.schedule(() -> continueReading(member), BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            scheduleRead(member);
         }
+    }
+
+    private void scheduleRead(Address member) {
+        long delayNanos = pacer.computeDelayNanos(System.nanoTime());
+        pacedRead = new PacedRead(member, eventLoop.schedule(() -> continueReading(member), delayNanos, TimeUnit.NANOSECONDS));
     }
 
     private void handleReadFailure(Address member, Throwable failure) {
