@@ -8,6 +8,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.rocksdb.RocksFamily;
 import io.sentinelsync.rocksdb.RocksReader;
+import java.util.Arrays;
 
 /** The database keys of one bucket. */
 final class BucketKeys {
@@ -60,6 +61,11 @@ final class BucketKeys {
                 .writeRaw(Bytes.wrap(headKey))
                 .writeLong(throughOpId)
                 .toArray();
+    }
+
+    /** Returns whether {@code key}, of a segment or history chunk, belongs to this bucket. */
+    boolean ownsChunkKey(byte[] key) {
+        return Arrays.equals(headKey, 0, headKey.length, key, 0, key.length - Long.BYTES);
     }
 
     /** Operation IDs are unique in a stream. The name hash only keeps a bucket's payloads adjacent, and may collide. */

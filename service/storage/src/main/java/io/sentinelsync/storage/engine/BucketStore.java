@@ -30,9 +30,6 @@ public final class BucketStore implements AutoCloseable {
     private static final StateRecord<PartitionState> PARTITIONS =
             new StateRecord<>("partitions", new Codec<>(PartitionState::writeTo, PartitionState::readFrom));
 
-    /** A head from a cursor that was opened after {@link #getHeadWriteCount} had returned {@code headWriteCount}. */
-    record ScannedHead(BucketHead head, long headWriteCount) {}
-
     private final RocksStore database;
     private final EngineLimits limits;
     private final PackLog packLog;
@@ -283,18 +280,17 @@ public final class BucketStore implements AutoCloseable {
      * is not complete or the partitions have changed since {@code generation}. The transaction uses and modifies the
      * head of {@code scanned} if that is still current.
      */
-    boolean updateBucket(BucketKeys keys, long generation, ScannedHead scanned, Predicate<BucketTransaction> body) {
+    boolean updateBucket(BucketKeys keys, long generation, ScannedBucket scanned, Predicate<BucketTransaction> body) {
         writeLock.lock();
         try (RocksBatch batch = database.createBatch()) {
             if (partitions.getGeneration() != generation || !partitions.isComplete(keys.getPartition())) {
                 return false;
             }
             // Imports write heads without tracking them, but they end with a new generation.
-            BucketHead bucketHead = headWrites.isUnchangedSince(keys, scanned.headWriteCount())
-                    ? scanned.head()
-                    : BucketHead.readFrom(database, keys);
+            boolean isScanCurrent = headWrites.isUnchangedSince(keys, scanned.headWriteCount());
             headWrites.recordWrite(keys);
-            var transaction = new BucketTransaction(database, batch, keys, bucketHead, partitions, limits);
+            var transaction =
+                    new BucketTransaction(database, batch, keys, isScanCurrent ? scanned : null, partitions, limits);
             boolean result = body.test(transaction);
             transaction.commit(packLog);
             return result;
@@ -338,8 +334,7 @@ public final class BucketStore implements AutoCloseable {
     }
 
     private void sealLongTail(RocksBatch batch, BucketKeys keys) {
-        var transaction =
-                new BucketTransaction(database, batch, keys, BucketHead.readFrom(database, keys), partitions, limits);
+        var transaction = new BucketTransaction(database, batch, keys, null, partitions, limits);
         if (transaction.sealLongTail()) {
             transaction.commit(packLog);
         }

@@ -7,6 +7,7 @@ import io.sentinelsync.rocksdb.RocksReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One atomic rewrite of a bucket's head and index. The caller holds the store's write lock. */
 final class BucketTransaction {
@@ -16,14 +17,15 @@ final class BucketTransaction {
     private final EngineLimits limits;
     private final PartitionState partitions;
     private final BucketHead head;
+    private final @Nullable RocksCursor scanCursor;
     private final List<PackLog.DeletedPayload> deletedPayloads = new ArrayList<>();
 
-    /** Takes ownership of {@code head}, which must equal the stored one. */
+    /** The bucket must be unchanged since {@code scanned}, whose head the transaction modifies. Null reads the bucket instead. */
     BucketTransaction(
             RocksReader reader,
             RocksBatch batch,
             BucketKeys keys,
-            BucketHead head,
+            @Nullable ScannedBucket scanned,
             PartitionState partitions,
             EngineLimits limits) {
         this.partitions = partitions;
@@ -31,7 +33,8 @@ final class BucketTransaction {
         this.batch = batch;
         this.keys = keys;
         this.limits = limits;
-        this.head = head;
+        head = scanned == null ? BucketHead.readFrom(reader, keys) : scanned.head();
+        scanCursor = scanned == null ? null : scanned.segmentCursor();
     }
 
     BucketHead getHead() {
@@ -125,14 +128,27 @@ final class BucketTransaction {
 
     /** Adds whole segments to {@code entries} until it has {@code entryCount} elements, and returns their keys. */
     private List<byte[]> readSegments(long afterOpId, int entryCount, List<IndexEntry> entries) {
+        if (head.stored.count() == 0) {
+            return List.of();
+        }
+        if (scanCursor != null) {
+            scanCursor.seek(keys.getChunkKey(afterOpId + 1));
+            return collectSegments(scanCursor, entryCount, entries);
+        }
+        try (RocksCursor cursor = keys.openChunkCursor(reader, Families.SEGMENTS, afterOpId)) {
+            return collectSegments(cursor, entryCount, entries);
+        }
+    }
+
+    private List<byte[]> collectSegments(RocksCursor cursor, int entryCount, List<IndexEntry> entries) {
         List<byte[]> segmentKeys = new ArrayList<>();
-        if (head.stored.count() > 0) {
-            try (RocksCursor cursor = keys.openChunkCursor(reader, Families.SEGMENTS, afterOpId)) {
-                for (; entries.size() < entryCount && cursor.isValid(); cursor.next()) {
-                    segmentKeys.add(cursor.getKey());
-                    entries.addAll(IndexEntry.decodeSegment(cursor.getValue()));
-                }
+        for (; entries.size() < entryCount && cursor.isValid(); cursor.next()) {
+            byte[] key = cursor.getKey();
+            if (!keys.ownsChunkKey(key)) {
+                break;
             }
+            segmentKeys.add(key);
+            entries.addAll(IndexEntry.decodeSegment(cursor.getValue()));
         }
         return segmentKeys;
     }

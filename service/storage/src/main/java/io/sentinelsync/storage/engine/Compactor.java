@@ -49,7 +49,8 @@ public final class Compactor {
             startKey = BucketKeys.getPartitionKey(0);
         }
         long headWriteCount = store.getHeadWriteCount();
-        try (RocksCursor cursor = store.getDatabase().openCursor(Families.HEADS, startKey, null)) {
+        try (RocksCursor cursor = store.getDatabase().openCursor(Families.HEADS, startKey, null);
+                RocksCursor segmentCursor = store.getDatabase().openCursor(Families.SEGMENTS, startKey, null)) {
             for (int count = 0; count < bucketCount && cursor.isValid(); count++, cursor.next()) {
                 BucketHead head = BucketHead.decode(cursor.getValue());
                 if (CompactionPolicy.needsMaintenance(head, bounds, limits)) {
@@ -57,7 +58,7 @@ public final class Compactor {
                                     BucketKeys.fromKey(cursor.getKey()),
                                     bounds,
                                     partitions.getGeneration(),
-                                    new BucketStore.ScannedHead(head, headWriteCount),
+                                    new ScannedBucket(head, segmentCursor, headWriteCount),
                                     isInterrupted)
                             .compactBucket();
                 }
@@ -81,7 +82,7 @@ public final class Compactor {
         private final BucketKeys keys;
         private final CompactionBounds bounds;
         private final long generation;
-        private final BucketStore.ScannedHead scanned;
+        private final ScannedBucket scanned;
         private final BooleanSupplier isInterrupted;
         private long sweepPosition;
 
@@ -89,7 +90,7 @@ public final class Compactor {
                 BucketKeys keys,
                 CompactionBounds bounds,
                 long generation,
-                BucketStore.ScannedHead scanned,
+                ScannedBucket scanned,
                 BooleanSupplier isInterrupted) {
             this.scanned = scanned;
             this.keys = keys;

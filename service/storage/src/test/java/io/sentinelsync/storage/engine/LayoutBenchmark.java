@@ -57,7 +57,9 @@ public final class LayoutBenchmark {
     private static final int BATCHES_PER_SECOND = OPERATIONS_PER_SECOND / OPERATIONS_PER_BATCH;
 
     private final Random random = new Random(1);
-    private final byte[] text = COMPRESSED_ROWS ? generateRandomBytes() : Boolean.getBoolean("letters") ? generateLetters() : generateText();
+    private final byte[] text = COMPRESSED_ROWS
+            ? generateRandomBytes()
+            : Boolean.getBoolean("letters") ? generateLetters() : generateText();
     private final BucketStore store;
     private final int bucketCount;
 
@@ -123,10 +125,10 @@ public final class LayoutBenchmark {
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
                 try {
-                if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
-                    String statistics = Files.readString(thread.resolve("schedstat"));
-                    nanos += Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
-                }
+                    if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
+                        String statistics = Files.readString(thread.resolve("schedstat"));
+                        nanos += Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
+                    }
                 } catch (NoSuchFileException e) {
                     // A thread of the JVM has ended. RocksDB's threads do not.
                 }

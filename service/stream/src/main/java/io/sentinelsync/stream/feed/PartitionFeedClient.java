@@ -205,7 +205,8 @@ final class PartitionFeedClient implements PartitionFeed {
 
     private void scheduleRead(Address member) {
         long delayNanos = pacer.computeDelayNanos(System.nanoTime());
-        pacedRead = new PacedRead(member, eventLoop.schedule(() -> continueReading(member), delayNanos, TimeUnit.NANOSECONDS));
+        pacedRead = new PacedRead(
+                member, eventLoop.schedule(() -> continueReading(member), delayNanos, TimeUnit.NANOSECONDS));
     }
 
     private void handleReadFailure(Address member, Throwable failure) {

@@ -25,8 +25,8 @@ final class PartitionFeedPacer {
 
     void recordBatch(long lastIndex, int batchBytes, long nowNanos) {
         double nanosPerByte = (double) (nowNanos - receivedAtNanos) / Math.max(1, batchBytes);
-        intervalNanos =
-                Longs.constrainToRange((long) (nanosPerByte * TARGET_BATCH_BYTES), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+        intervalNanos = Longs.constrainToRange(
+                (long) (nanosPerByte * TARGET_BATCH_BYTES), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
         receivedIndex = lastIndex;
         receivedAtNanos = nowNanos;
     }

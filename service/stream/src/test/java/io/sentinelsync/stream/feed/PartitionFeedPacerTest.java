@@ -21,7 +21,8 @@ class PartitionFeedPacerTest {
         for (int logIndex = 1; logIndex <= 10; logIndex++) {
             long elapsedNanos = pacer.computeDelayNanos(nowNanos) + latencyMillis * 1_000_000;
             nowNanos += elapsedNanos;
-            pacer.recordBatch(logIndex, (int) (targetSizesPerSecond * TARGET_BATCH_BYTES * elapsedNanos / 1e9), nowNanos);
+            pacer.recordBatch(
+                    logIndex, (int) (targetSizesPerSecond * TARGET_BATCH_BYTES * elapsedNanos / 1e9), nowNanos);
 
             assertThat(pacer.computeDelayNanos(nowNanos) / 1_000_000).isCloseTo(expectedMillis, within(1L));
         }
@@ -34,7 +35,8 @@ class PartitionFeedPacerTest {
         assertThat(pacer.computeDelayNanos(MAX_INTERVAL_NANOS)).isEqualTo(MAX_INTERVAL_NANOS);
 
         pacer.requestIndex(7);
-        assertThat(pacer.computeDelayNanos(MAX_INTERVAL_NANOS + MIN_INTERVAL_NANOS)).isZero();
+        assertThat(pacer.computeDelayNanos(MAX_INTERVAL_NANOS + MIN_INTERVAL_NANOS))
+                .isZero();
         pacer.recordBatch(6, 100, 2 * MAX_INTERVAL_NANOS);
         assertThat(pacer.computeDelayNanos(2 * MAX_INTERVAL_NANOS)).isEqualTo(MIN_INTERVAL_NANOS);
         pacer.recordBatch(7, 100, 3 * MAX_INTERVAL_NANOS);
