@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ public final class BucketStore implements AutoCloseable {
     /** Orders appends against rewrites of bucket heads. Fair, so that compaction cannot starve the feed. */
     private final ReentrantLock writeLock = new ReentrantLock(true);
 
+    private final AtomicLong flushedIndex;
     private volatile boolean sharesRows;
     private volatile StreamHead head;
     private volatile PartitionState partitions;
@@ -62,6 +64,7 @@ public final class BucketStore implements AutoCloseable {
         headWrites = new HeadWriteTracker(limits.tailEntryCount());
         head = HEAD.readValue(database).orElse(StreamHead.INITIAL);
         partitions = PARTITIONS.readValue(database).orElse(PartitionState.EMPTY);
+        flushedIndex = new AtomicLong(head.position().index());
     }
 
     /** Returns the head of the last applied entry. */
@@ -208,7 +211,12 @@ public final class BucketStore implements AutoCloseable {
     public long flush() {
         long index = head.position().index();
         database.flush();
-        return index;
+        return flushedIndex.accumulateAndGet(index, Math::max);
+    }
+
+    /** Returns a log index through which the applied entries are durable. */
+    public long getFlushedIndex() {
+        return flushedIndex.get();
     }
 
     /** Reads all files, and fails with DATABASE_CORRUPTED if one is damaged. */

@@ -108,7 +108,7 @@ public final class PackCollector {
             return true;
         });
         // The flush gives the new extent its own blob files. Compacting the keys releases the old ones.
-        database.flush();
+        store.flush();
         Families.PACKS.forEach(
                 family -> database.compactRange(family, Longs.toByteArray(firstOpId), Longs.toByteArray(endOpId)));
     }

@@ -32,8 +32,13 @@ final class BackgroundTask {
         startedAtNanos -= ThreadLocalRandom.current().nextLong(interval.toNanos());
     }
 
-    void start(Runnable task) {
+    /** Makes the task next due as if it had started now. */
+    void restartInterval() {
         startedAtNanos = System.nanoTime();
+    }
+
+    void start(Runnable task) {
+        restartInterval();
         execution = CompletableFuture.runAsync(task, executor).whenComplete((ignored, failure) -> {
             if (failure != null) {
                 onFailure.accept(failure);

@@ -23,7 +23,7 @@ final class StoreMaintenance {
     private static final long FLUSH_BYTES = 128 << 20;
 
     private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(700);
-    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration SHARED_ROW_INTERVAL = Duration.ofSeconds(3);
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
 
     private final ReplicaEnvironment environment;
@@ -35,13 +35,13 @@ final class StoreMaintenance {
     private final BackgroundTask flushTask;
     private final BackgroundTask compactionTask;
     private final BackgroundTask collectionTask;
+    private final BackgroundTask sharedRowTask;
     private final BackgroundTask scrubTask;
     private final BackgroundTask reclaimTask;
     private final Duration scrubInterval;
     private long unflushedBytes;
     private long uncompactedOperationCount;
     private int droppedPartitionCount;
-    private volatile long flushedIndex;
     private volatile CompactionBounds bounds = CompactionBounds.NONE;
 
     StoreMaintenance(ReplicaEnvironment environment, BucketStore store, Consumer<Throwable> onFailure) {
@@ -57,17 +57,17 @@ final class StoreMaintenance {
         flushTask.randomizePhase(settings.flushInterval());
         compactionTask = new BackgroundTask(environment.compactionExecutor, onFailure);
         collectionTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
+        sharedRowTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         scrubTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         reclaimTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
         // Jitter keeps the replicas that started together from reading their disks at the same time.
         scrubInterval = settings.scrubInterval()
                 .multipliedBy(ThreadLocalRandom.current().nextInt(500, 1000))
                 .dividedBy(1000);
-        flushedIndex = store.getHead().position().index();
     }
 
     long getFlushedIndex() {
-        return flushedIndex;
+        return store.getFlushedIndex();
     }
 
     CompactionBounds getBounds() {
@@ -91,23 +91,16 @@ final class StoreMaintenance {
         if (environment.cluster.getDiskBudget().isExhausted()) {
             return;
         }
-        boolean hasUnflushedEntries = store.getHead().position().index() > flushedIndex;
-        if (hasUnflushedEntries
-                && flushTask.isDue(
-                        unflushedBytes >= FLUSH_BYTES ? Duration.ZERO : environment.settings.flushInterval())) {
-            unflushedBytes = 0;
-            flushTask.start(() -> flushedIndex = store.flush());
+        if (flushTask.isDue(unflushedBytes >= FLUSH_BYTES ? Duration.ZERO : environment.settings.flushInterval())) {
+            startFlush();
         }
         if (compactionTask.isDue(COMPACTION_INTERVAL)) {
             int bucketCount = Compactor.computeBucketBudget(uncompactedOperationCount);
             uncompactedOperationCount = 0;
             compactionTask.start(() -> compactor.compactBuckets(bounds, bucketCount));
         }
-        if (collectionTask.isDue(COLLECTION_INTERVAL)) {
-            collectionTask.start(() -> {
-                new PackCollector(store).collectGarbage();
-                sharedRowCollector.collectRows();
-            });
+        if (sharedRowTask.isDue(SHARED_ROW_INTERVAL)) {
+            sharedRowTask.start(sharedRowCollector::collectRows);
         }
         if (scrubTask.isDue(scrubInterval)) {
             scrubTask.start(store::verifyChecksums);
@@ -117,6 +110,29 @@ final class StoreMaintenance {
                 && reclaimTask.isDue(RECLAIM_INTERVAL)) {
             droppedPartitionCount = 0;
             reclaimTask.start(store::reclaimDiskSpace);
+        }
+    }
+
+    /**
+     * A collection of packs ends with a flush, and every flush adds a sorted run to each column family. So a collection runs
+     * when a flush is due, and replaces it. While a long collection runs, flushes continue on their own.
+     */
+    private void startFlush() {
+        unflushedBytes = 0;
+        long appliedIndex = store.getHead().position().index();
+        Runnable flushIfNeeded = () -> {
+            if (store.getFlushedIndex() < appliedIndex) {
+                store.flush();
+            }
+        };
+        if (collectionTask.isIdle()) {
+            flushTask.restartInterval();
+            collectionTask.start(() -> {
+                new PackCollector(store).collectGarbage();
+                flushIfNeeded.run();
+            });
+        } else {
+            flushTask.start(flushIfNeeded);
         }
     }
 

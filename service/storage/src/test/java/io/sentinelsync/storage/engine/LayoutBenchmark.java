@@ -175,11 +175,11 @@ public final class LayoutBenchmark {
                 compactor.compactBuckets(bounds, Compactor.computeBucketBudget(5 * OPERATIONS_PER_BATCH));
                 compactionNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             }
-            if (batch % (3 * BATCHES_PER_SECOND) == 0) {
-                new PackCollector(store).collectGarbage();
-            }
             if (batch % (15 * BATCHES_PER_SECOND) == 0) {
-                store.flush();
+                new PackCollector(store).collectGarbage();
+                if (store.getFlushedIndex() < logIndex) {
+                    store.flush();
+                }
                 diskRatios.accept((double) (store.getDiskBytes() - store.getResumeDataBytes()) / getLiveBytes());
             }
         }
