@@ -60,15 +60,16 @@ public final class Spool {
     public Spool(SpoolDisk disk, long nowNanos) {
         this.disk = disk;
         partialBlockNanos = nowNanos;
-        disk.listSegments().parallelStream().forEach(segmentId -> {
+        // If one file cannot be read, the other tasks can outlast this call, so they must delete nothing.
+        List<Long> segmentIds = disk.listSegments();
+        segmentIds.parallelStream().forEach(segmentId -> {
             var file = new SegmentFile(disk, segmentId);
             SegmentHeader header = file.loadFile();
-            if (header == null || header.id() != segmentId) {
-                file.deleteFile();
-            } else {
+            if (header != null && header.id() == segmentId) {
                 segments.put(segmentId, new Segment(header, file, nowNanos));
             }
         });
+        segmentIds.stream().filter(id -> !segments.containsKey(id)).forEach(disk::deleteSegment);
     }
 
     /** Returns null unless the node reads the source and knows where its cursor is. */
