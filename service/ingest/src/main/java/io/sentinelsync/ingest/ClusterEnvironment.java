@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.BackgroundBudget;
@@ -15,11 +16,13 @@ import io.sentinelsync.ingest.protocol.IngestEnvironment;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.RpcMethod;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +37,7 @@ final class ClusterEnvironment implements IngestEnvironment {
     private final ClusterContext cluster;
     private final Executor executor;
     private final RateLimiter logLimiter = RateLimiter.create(0.2);
+    private final AtomicLong nextId = new AtomicLong(new SecureRandom().nextLong(1, Long.MAX_VALUE / 2));
     private volatile @Nullable Spools spools;
 
     ClusterEnvironment(ClusterContext cluster, Executor executor) {
@@ -81,6 +85,16 @@ final class ClusterEnvironment implements IngestEnvironment {
                 .get(NodeRecord.TABLE.getKey(node))
                 .map(record -> cluster.getRpc().call(record.address(), method, request, timeout))
                 .orElseGet(() -> failedFuture(createNoSpoolError(node)));
+    }
+
+    @Override
+    public boolean hasFeatureLevel3() {
+        return cluster.getMetadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3);
+    }
+
+    @Override
+    public long createReadId() {
+        return nextId.getAndIncrement();
     }
 
     @Override

@@ -108,6 +108,16 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
     }
 
     @Override
+    public boolean hasFeatureLevel3() {
+        return simulation.chainsReads;
+    }
+
+    @Override
+    public long createReadId() {
+        return ++simulation.lastReadId;
+    }
+
+    @Override
     public BackgroundBudget getBackgroundBudget() {
         return budget;
     }

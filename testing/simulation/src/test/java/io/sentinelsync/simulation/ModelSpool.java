@@ -132,8 +132,9 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
 
     @SuppressWarnings("unchecked") // Each handler was registered with the types of its method.
     <Q, R> CompletableFuture<R> handleRequest(RpcMethod<Q, R> method, Q request) {
+        Object read = request instanceof SpoolMethods.ChainedRead chained ? chained.read() : request;
         if (process.isCrashed()
-                || (refusesReads && request instanceof ReadRequest)
+                || (refusesReads && read instanceof ReadRequest)
                 || (refusesCopies && request instanceof SpoolMethods.OfferRequest)) {
             return failedFuture(new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was refused."));
         }
@@ -144,9 +145,7 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
                     if (refusesReads && reply instanceof ReadReply) {
                         throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was closed.");
                     }
-                    return reply instanceof ReadReply events
-                            ? (R) introduceDefect((ReadRequest) request, events)
-                            : reply;
+                    return reply instanceof ReadReply events ? (R) introduceDefect((ReadRequest) read, events) : reply;
                 });
     }
 

@@ -54,6 +54,8 @@ final class RandomScenario {
         // Some clusters stay at feature level 1, and some leave it during the run.
         simulation.sharesScans = loop.drawChance(0.8);
         loop.scheduleTask(loop.drawDuration(20_000), () -> simulation.sharesScans = true);
+        simulation.chainsReads = simulation.sharesScans && loop.drawChance(0.8);
+        loop.scheduleTask(Duration.ofSeconds(20), () -> simulation.chainsReads = true);
         simulation.messageFaultProbability = loop.drawElement(List.of(0.0, 0.01, 0.05));
         source.maxRedeliveredEvents = loop.drawElement(List.of(0, 3, 30));
         source.maxReadLagCommits = loop.drawElement(List.of(0, 5, 100));

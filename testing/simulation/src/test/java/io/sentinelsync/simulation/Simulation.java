@@ -48,6 +48,9 @@ final class Simulation {
     /** Whether the cluster is at feature level 2. */
     boolean sharesScans = true;
 
+    boolean chainsReads = true;
+    long lastReadId;
+
     Duration chunkDelay = Duration.ZERO;
     double messageFaultProbability;
     long floorCheckpointId;

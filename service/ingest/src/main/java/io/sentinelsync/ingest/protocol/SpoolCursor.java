@@ -1,13 +1,18 @@
 package io.sentinelsync.ingest.protocol;
 
+import static io.sentinelsync.ingest.protocol.SpoolMethods.READ_BACKLOG;
+import static io.sentinelsync.ingest.protocol.SpoolMethods.READ_CHAINED_BACKLOG;
+import static io.sentinelsync.ingest.protocol.SpoolMethods.READ_CHAINED_EVENTS;
+import static io.sentinelsync.ingest.protocol.SpoolMethods.READ_EVENTS;
+import static io.sentinelsync.ingest.protocol.SpoolMethods.TIMEOUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.SpoolMethods.ChainedRead;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
@@ -17,7 +22,9 @@ import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ChangeEvent;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +38,15 @@ import org.jspecify.annotations.Nullable;
  * A stream's cursor on the spools. Like a reopened cursor of the source, it starts with the stream's last sentinel event.
  * Thread-safe.
  *
- * <p>It reads events from one spool and only the heads of the others, and changes over when another stays ahead. A new
+ * <p>It keeps a window of reads in flight to one spool, reads only the heads of the others, and changes over when another stays ahead. A new
  * segment is read from the last sentinel event, and must repeat the events that were delivered since before any of its
  * further events count. When no spool can continue, the cursor fails with CURSOR_REROUTED.
  */
 final class SpoolCursor implements AsyncCursor {
     private static final long CHANGEOVER_NANOS = MILLISECONDS.toNanos(10);
     private static final long BACKLOG_CHANGEOVER_NANOS = MILLISECONDS.toNanos(500);
-    private static final int MAX_LIVE_REPLY_BYTES = 1 << 20;
+    private static final int MAX_REPLY_BYTES = 1 << 20;
+    private static final int WINDOW_SIZE = 4;
     private static final int MAX_KNOWN_CURSORS = 16;
 
     /** What this cursor has read from one spool. */
@@ -49,7 +57,9 @@ final class SpoolCursor implements AsyncCursor {
         @Nullable
         SegmentOffset offset;
 
-        boolean isReading;
+        /** The reads in flight, oldest first. Their replies can arrive in any order. */
+        final Deque<PendingRead> reads = new ArrayDeque<>();
+
         boolean isPolling;
         long headCounter;
 
@@ -65,6 +75,9 @@ final class SpoolCursor implements AsyncCursor {
             this.position = position;
         }
     }
+
+    /** {@code reply} completes with null if the call fails. */
+    private record PendingRead(long id, int maxBytes, CompletableFuture<@Nullable ReadReply> reply) {}
 
     private enum Failure {
         UNREACHABLE,
@@ -214,8 +227,8 @@ final class SpoolCursor implements AsyncCursor {
         }
         ServiceException currentFailure = failure;
         if (currentFailure == null) {
-            if (!preferred.isReading && bufferedBytes < targetBytes) {
-                readEvents(preferred);
+            if (bufferedBytes < targetBytes) {
+                fillWindow(preferred);
             }
             environment.listSpools().forEach(node -> pollHead(getSession(node)));
         }
@@ -228,33 +241,57 @@ final class SpoolCursor implements AsyncCursor {
         }
     }
 
+    /** A session that another one has passed gets no further reads until it has caught up or can start a new chain. */
     @GuardedBy("this")
-    private void readEvents(Session session) {
-        if (!session.position.sentinel().equals(position.sentinel())) {
+    private void fillWindow(Session session) {
+        if (session.reads.isEmpty() && !isCurrent(session)) {
             session.position = SpoolPosition.createAt(position.sentinel());
             session.offset = null;
         }
-        session.isReading = true;
-        int maxBytes = Ints.saturatedCast(hasBacklog ? targetBytes : Math.min(targetBytes, MAX_LIVE_REPLY_BYTES));
-        environment
-                .callNode(
-                        session.node,
-                        hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS,
-                        new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes),
-                        SpoolMethods.TIMEOUT)
-                .exceptionally(cause -> null)
-                .thenAccept(reply -> handleReply(session, reply))
-                .exceptionally(this::failAfterDefect);
+        boolean isChained = environment.hasFeatureLevel3();
+        int windowSize = isChained ? WINDOW_SIZE : 1;
+        int maxBytes = (int) Math.min(MAX_REPLY_BYTES, Math.max(1, targetBytes / windowSize));
+        while (failure == null
+                && session.equals(preferred)
+                && isCurrent(session)
+                && session.reads.size() < windowSize) {
+            var request = new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes);
+            var chained = new ChainedRead(
+                    request,
+                    environment.createReadId(),
+                    session.reads.isEmpty() ? 0 : session.reads.getLast().id());
+            CompletableFuture<@Nullable ReadReply> reply = (isChained
+                            ? environment.callNode(
+                                    session.node,
+                                    hasBacklog ? READ_CHAINED_BACKLOG : READ_CHAINED_EVENTS,
+                                    chained,
+                                    TIMEOUT)
+                            : environment.callNode(
+                                    session.node, hasBacklog ? READ_BACKLOG : READ_EVENTS, request, TIMEOUT))
+                    .exceptionally(cause -> null);
+            session.reads.add(new PendingRead(chained.id(), maxBytes, reply));
+            reply.thenRun(() -> handleReplies(session)).exceptionally(this::failAfterDefect);
+        }
     }
 
-    /** {@code reply} is null if the call failed. */
-    private synchronized void handleReply(Session session, @Nullable ReadReply reply) {
-        session.isReading = false;
-        if (failure != null) {
-            return;
+    @GuardedBy("this")
+    private boolean isCurrent(Session session) {
+        return session.position.sentinel().equals(position.sentinel());
+    }
+
+    private synchronized void handleReplies(Session session) {
+        while (failure == null
+                && !session.reads.isEmpty()
+                && session.reads.getFirst().reply().isDone()) {
+            handleReply(session, session.reads.removeFirst());
         }
+    }
+
+    @GuardedBy("this")
+    private void handleReply(Session session, PendingRead read) {
+        ReadReply reply = read.reply().join();
         session.isBehind = reply != null && reply.outcome() == ReadOutcome.BEHIND;
-        boolean isCurrent = session.position.sentinel().equals(position.sentinel());
+        boolean isCurrent = isCurrent(session);
         if (reply != null && reply.nextOffset() != null) {
             mergeEvents(session, reply);
         } else if (isCurrent && session.isBehind) {
@@ -262,6 +299,9 @@ final class SpoolCursor implements AsyncCursor {
             changeSpool(session);
         } else if (isCurrent) {
             session.failure = reply == null ? Failure.UNREACHABLE : Failure.ABSENT;
+        }
+        if (reply == null || session.failure != null || reply.endsChain(read.maxBytes())) {
+            session.reads.clear();
         }
         if (session.failure != null) {
             changeSpool(session);
@@ -353,7 +393,7 @@ final class SpoolCursor implements AsyncCursor {
                         session.node,
                         SpoolMethods.AWAIT_HEAD,
                         new HeadRequest(streamId, counter, Math.max(counter, session.headCounter)),
-                        SpoolMethods.TIMEOUT)
+                        TIMEOUT)
                 .handle((head, cause) ->
                         cause == null ? head.map(SentinelId::counter).orElse(0L) : -1L)
                 .thenAccept(headCounter -> handleHead(session, headCounter))
@@ -384,7 +424,7 @@ final class SpoolCursor implements AsyncCursor {
         boolean isLate = waitingAt == null
                 ? !hasBacklog && position.sentinel().counter() < headCounter
                 : position.equals(waitingAt);
-        if (isLate && preferred.isReading && session.failure != Failure.MISMATCH) {
+        if (isLate && !preferred.reads.isEmpty() && session.failure != Failure.MISMATCH) {
             preferred = session;
             advanceState(false);
         }

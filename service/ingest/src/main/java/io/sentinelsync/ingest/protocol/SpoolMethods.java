@@ -61,6 +61,24 @@ public final class SpoolMethods {
         }
     }
 
+    /**
+     * One of several reads that a stream has in flight. The spool continues where its reply to {@code previousId} ended, so the
+     * replies are those that the stream would get by sending each read after the previous reply.
+     *
+     * @param previousId 0 if the read starts at the position in {@code read}
+     */
+    public record ChainedRead(ReadRequest read, long id, long previousId) {
+        void writeTo(BinaryWriter writer) {
+            read.writeTo(writer.writeLong(id).writeLong(previousId));
+        }
+
+        static ChainedRead readFrom(BinaryReader reader) {
+            long id = reader.readLong();
+            long previousId = reader.readLong();
+            return new ChainedRead(ReadRequest.readFrom(reader), id, previousId);
+        }
+    }
+
     /** What a spool has for a {@link ReadRequest}. */
     public enum ReadOutcome {
         /** The events follow the request's offset. */
@@ -89,17 +107,25 @@ public final class SpoolMethods {
             return new ReadReply(outcome, List.of(), null, 0, false);
         }
 
-        void writeTo(BinaryWriter writer) {
-            EventCodec.writeEvents(events, writer.writeString(outcome.name()));
+        /**
+         * Returns whether the reads that follow this reply's are void. A large event ends the chain, so that a stream's memory
+         * exceeds its limit by one such event, not by one for each read.
+         */
+        boolean endsChain(int maxBytes) {
+            return nextOffset == null || EventCodec.estimateSize(events) - maxBytes > LARGE_EVENT_BYTES;
+        }
+
+        void writeTo(BinaryWriter writer, Codec<List<ChangeEvent>> eventCodec) {
+            eventCodec.encoder().accept(events, writer.writeString(outcome.name()));
             writeOptional(nextOffset, SegmentOffset::writeTo, writer);
             // Release 0.2.0 reads one more flag.
             writer.writeLong(cursorId).writeBoolean(hasBacklog).writeBoolean(false);
         }
 
-        static ReadReply readFrom(BinaryReader reader) {
+        static ReadReply readFrom(BinaryReader reader, Codec<List<ChangeEvent>> eventCodec) {
             return new ReadReply(
                     ReadOutcome.valueOf(reader.readString()),
-                    EventCodec.readEvents(reader),
+                    eventCodec.decoder().apply(reader),
                     readOptional(reader, SegmentOffset::readFrom),
                     reader.readLong(),
                     reader.readBoolean());
@@ -192,6 +218,8 @@ public final class SpoolMethods {
 
     record BlockRequest(long segmentId, long offset) {}
 
+    private static final int LARGE_EVENT_BYTES = 256 << 10;
+
     /** How long a spool holds a request for which it has nothing. */
     static final Duration MAX_WAIT = Duration.ofMillis(250);
 
@@ -200,6 +228,12 @@ public final class SpoolMethods {
 
     static final RpcMethod<ReadRequest, ReadReply> READ_EVENTS = createReadMethod("ingest.readEvents", Lane.FEED);
     static final RpcMethod<ReadRequest, ReadReply> READ_BACKLOG = createReadMethod("ingest.readBacklog", Lane.BULK);
+
+    /** From feature level 3 on, these replace the two methods above. */
+    static final RpcMethod<ChainedRead, ReadReply> READ_CHAINED_EVENTS = chainMethod(READ_EVENTS, EventCodec.PLAIN);
+
+    static final RpcMethod<ChainedRead, ReadReply> READ_CHAINED_BACKLOG =
+            chainMethod(READ_BACKLOG, EventCodec.COMPRESSED);
 
     static final RpcMethod<HeadRequest, Optional<SentinelId>> AWAIT_HEAD = new RpcMethod<>(
             "ingest.awaitHead",
@@ -245,6 +279,9 @@ public final class SpoolMethods {
     public static void registerHandlers(Registry registry, Supplier<SpoolNode> node) {
         registry.register(READ_EVENTS, request -> node.get().getServer().readEvents(request, false));
         registry.register(READ_BACKLOG, request -> node.get().getServer().readEvents(request, true));
+        registry.register(READ_CHAINED_EVENTS, request -> node.get().getServer().readChained(request, false));
+        registry.register(
+                READ_CHAINED_BACKLOG, request -> node.get().getServer().readChained(request, true));
         registry.register(AWAIT_HEAD, request -> node.get().getServer().awaitHead(request));
         registry.register(OFFER_SEGMENTS, request -> node.get().getCopier().offerSegments(request));
         registry.register(READ_BLOCKS, request -> node.get().getCopier().readBlocks(request));
@@ -260,7 +297,22 @@ public final class SpoolMethods {
                 name,
                 lane,
                 new Codec<>(ReadRequest::writeTo, ReadRequest::readFrom),
-                new Codec<>(ReadReply::writeTo, ReadReply::readFrom));
+                createReplyCodec(EventCodec.PLAIN));
+    }
+
+    private static RpcMethod<ChainedRead, ReadReply> chainMethod(
+            RpcMethod<ReadRequest, ReadReply> method, Codec<List<ChangeEvent>> eventCodec) {
+        return new RpcMethod<>(
+                method.name(),
+                2,
+                method.lane(),
+                new Codec<>(ChainedRead::writeTo, ChainedRead::readFrom),
+                createReplyCodec(eventCodec));
+    }
+
+    private static Codec<ReadReply> createReplyCodec(Codec<List<ChangeEvent>> eventCodec) {
+        return new Codec<>(
+                (reply, writer) -> reply.writeTo(writer, eventCodec), reader -> ReadReply.readFrom(reader, eventCodec));
     }
 
     private static <T> void writeOptional(@Nullable T value, BiConsumer<T, BinaryWriter> encoder, BinaryWriter writer) {

@@ -1,13 +1,19 @@
 package io.sentinelsync.ingest.protocol;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.BackgroundBudget.Work;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.SpoolMethods.ChainedRead;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
@@ -26,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -38,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 final class SpoolServer {
     /** With this many events waiting, a reply is not delayed for more. */
     private static final int BACKLOG_EVENT_COUNT = 1000;
+
+    /** A chained read is answered at about this size, so that the stream evaluates events before their sentinel event arrives. */
+    private static final int EARLY_REPLY_BYTES = 64 << 10;
 
     // These bound the time of a reply to a stream that reads a small part of the events.
     private static final long MAX_SCANNED_BYTES = 16 << 20;
@@ -54,6 +64,13 @@ final class SpoolServer {
 
     @GuardedBy("this")
     private final List<PendingRequest<?>> waitingRequests = new ArrayList<>();
+
+    /** Where the successor of each recent chained read starts, or null if it is void. Either read can arrive first. */
+    private final Map<Long, CompletableFuture<@Nullable Continuation>> continuations;
+
+    /** {@code dueEventCount} is the number of recorded events for which the reply is not delayed. */
+    private record Continuation(
+            SentinelId sentinel, @Nullable SegmentOffset offset, long dueEventCount) {}
 
     /** A request that is answered once it is ready, or after {@link SpoolMethods#MAX_WAIT}. */
     private record PendingRequest<T>(
@@ -73,9 +90,68 @@ final class SpoolServer {
         this.environment = environment;
         this.streamFilters = streamFilters;
         fetchIntervalNanos = fetchInterval.toNanos();
+        continuations = CacheBuilder.newBuilder()
+                .expireAfterWrite(SpoolMethods.TIMEOUT.multipliedBy(2))
+                .ticker(new Ticker() {
+                    @Override
+                    public long read() {
+                        return environment.getNanos();
+                    }
+                })
+                .<Long, CompletableFuture<@Nullable Continuation>>build()
+                .asMap();
     }
 
     CompletableFuture<ReadReply> readEvents(ReadRequest request, boolean isBacklog) {
+        return readEvents(request, isBacklog, BACKLOG_EVENT_COUNT);
+    }
+
+    CompletableFuture<ReadReply> readChained(ChainedRead chained, boolean isBacklog) {
+        ReadRequest read = chained.read();
+        CompletableFuture<@Nullable Continuation> next = getContinuation(chained.id());
+        CompletableFuture<@Nullable Continuation> previous = chained.previousId() == 0
+                ? completedFuture(new Continuation(read.sentinel(), read.offset(), BACKLOG_EVENT_COUNT))
+                : getContinuation(chained.previousId());
+        return previous.thenCompose(start -> {
+                    continuations.remove(chained.previousId());
+                    if (start == null) {
+                        throw new ServiceException(
+                                SpoolError.SPOOL_UNAVAILABLE, "The previous read has ended the chain.");
+                    }
+                    var request = new ReadRequest(read.streamId(), start.sentinel(), start.offset(), read.maxBytes());
+                    // The next read starts before this reply is encoded, so the two run on different threads.
+                    return readEvents(request, isBacklog, start.dueEventCount())
+                            .whenComplete((reply, failure) ->
+                                    next.complete(failure == null ? continueAfter(request, reply) : null));
+                })
+                .whenComplete((reply, failure) -> next.complete(null));
+    }
+
+    private CompletableFuture<@Nullable Continuation> getContinuation(long readId) {
+        return continuations.computeIfAbsent(readId, unused -> new CompletableFuture<>());
+    }
+
+    private static @Nullable Continuation continueAfter(ReadRequest request, ReadReply reply) {
+        if (reply.endsChain(request.maxBytes())) {
+            return null;
+        }
+        SentinelId sentinel = Lists.reverse(reply.events()).stream()
+                .filter(SentinelChange.class::isInstance)
+                .findFirst()
+                .map(last -> EventCodec.getSentinelId((SentinelChange) last))
+                .orElse(request.sentinel());
+        // The reply's size for each scanned event predicts that of the next reply.
+        long scannedCount =
+                reply.outcome() == ReadOutcome.CONTINUED && !reply.events().isEmpty()
+                        ? requireNonNull(reply.nextOffset()).eventIndex()
+                                - requireNonNull(request.offset()).eventIndex()
+                        : BACKLOG_EVENT_COUNT;
+        long dueEventCount =
+                1 + scannedCount * EARLY_REPLY_BYTES / Math.max(1, EventCodec.estimateSize(reply.events()));
+        return new Continuation(sentinel, reply.nextOffset(), Math.min(dueEventCount, BACKLOG_EVENT_COUNT));
+    }
+
+    private CompletableFuture<ReadReply> readEvents(ReadRequest request, boolean isBacklog, long dueEventCount) {
         StreamFilter filter = streamFilters.apply(request.streamId());
         if (filter == null) {
             // The node's metadata is behind, so it cannot tell whether it holds the position.
@@ -92,7 +168,7 @@ final class SpoolServer {
         BooleanSupplier isAdmitted = () -> !isCharged || budget.getWaitNanos(Work.SPOOL, environment.getNanos()) == 0;
         var reduced = new ReadRequest(request.streamId(), request.sentinel(), offset, MIN_REPLY_BYTES);
         return submitRequest(
-                () -> isAdmitted.getAsBoolean() && isReadReady(request, filter, dueNanos),
+                () -> isAdmitted.getAsBoolean() && isReadReady(request, filter, dueNanos, dueEventCount),
                 () -> {
                     ReadReply reply = serveRead(isAdmitted.getAsBoolean() ? request : reduced, filter);
                     if (isCharged) {
@@ -162,7 +238,7 @@ final class SpoolServer {
                         || !listCandidates(counter, filter).isEmpty());
     }
 
-    private boolean isReadReady(ReadRequest request, StreamFilter filter, long dueNanos) {
+    private boolean isReadReady(ReadRequest request, StreamFilter filter, long dueNanos, long dueEventCount) {
         Spool.Head head = getCoveringHead(filter);
         if (head == null) {
             return true;
@@ -175,7 +251,7 @@ final class SpoolServer {
             }
             // No checkpoint can follow before the next sentinel event, so these events can wait for a larger reply.
             long eventCount = segment.getRecordedEventCount() - offset.eventIndex();
-            return eventCount >= BACKLOG_EVENT_COUNT || (eventCount > 0 && environment.getNanos() - dueNanos >= 0);
+            return eventCount >= dueEventCount || (eventCount > 0 && environment.getNanos() - dueNanos >= 0);
         }
         return !isBehind(head, request.sentinel())
                 || !listCandidates(request.sentinel().counter(), filter).isEmpty();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -23,6 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The binary form of change events, in segment files and in replies to streams. */
 public final class EventCodec {
+    public static final Codec<List<ChangeEvent>> PLAIN = new Codec<>(EventCodec::writeEvents, EventCodec::readEvents);
+
+    /** About half the size, for a backlog, whose rate one connection would otherwise limit. */
+    public static final Codec<List<ChangeEvent>> COMPRESSED = new Codec<>(
+            (events, writer) -> writer.writeBytes(Block.compressEvents(events)),
+            reader -> Block.decompressEvents(reader.readBytes()));
+
     private static final int WRITE = 0;
     private static final int DELETE = 1;
     private static final int SENTINEL = 2;
