@@ -125,7 +125,7 @@ public final class IngestService implements AutoCloseable {
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
     }
 
-    /** Returns what opens the cursors of one leader of {@code streamId}. Its calls block on the source. */
+    /** Returns what opens the cursors of one leader of {@code streamId}. Opening a cursor blocks on the source. */
     public CursorRouter createRouter(StreamId streamId, CollectionFilter filter) {
         var direct = new CursorRouter.DirectSource() {
             @Override
@@ -136,8 +136,7 @@ public final class IngestService implements AutoCloseable {
             @Override
             public CompletableFuture<AsyncCursor> openCursor(@Nullable ResumeToken token) {
                 return CompletableFuture.supplyAsync(
-                        () -> AsyncCursor.wrapCursor(
-                                source.openCursor(streamId, filter, token), Runnable::run, events -> {}),
+                        () -> AsyncCursor.wrapCursor(source.openCursor(streamId, filter, token), pool, events -> {}),
                         Runnable::run);
             }
 

@@ -41,7 +41,7 @@ public final class CursorRouter {
         SPOOLS_IF_READER_IS_LIVE
     }
 
-    /** The source as one stream uses it. The calls, and the cursor's fetches, may block their caller. */
+    /** The source as one stream uses it. The calls may block their caller. */
     public interface DirectSource {
         /** Fails if the source, or one of the stream's collections, cannot be replicated. */
         CompletableFuture<?> prepareCollections();

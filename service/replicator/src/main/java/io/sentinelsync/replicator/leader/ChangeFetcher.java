@@ -14,16 +14,18 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one cursor on one thread and delivers its events in order. A small batch is evaluated and sequenced on that
- * thread, so a live stream has no hand-off and never queues behind another stream. A large batch is evaluated in slices
- * on the shared pool while the next one is fetched.
+ * Reads one cursor on one thread and sequences its events in order. The shared pool evaluates the later slices of a batch
+ * meanwhile. This thread evaluates each slice that the pool has not started, so a live stream never queues behind another
+ * stream's backlog, and a batch of one slice needs no hand-off.
  */
 final class ChangeFetcher implements Runnable {
-    private static final int SLICE_BYTES = 512 << 10;
+    private static final int SLICE_BYTES = 64 << 10;
     private static final int EVENT_OVERHEAD_BYTES = 256;
     private static final int BACKLOG_EVENT_COUNT = 500;
     private static final int BACKLOG_BYTES = 256 << 10;
@@ -31,7 +33,7 @@ final class ChangeFetcher implements Runnable {
     /** Spaces the reads of a stream's own cursor, because a round trip costs the source as much as dozens of events. */
     private static final long SOURCE_FETCH_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
-    private record PendingSlice(CompletableFuture<Void> delivery, long size) {}
+    private record Slice(FutureTask<List<StreamEvent>> evaluation, IndexOverlay.Prefetch prefetch) {}
 
     private final long cursorId;
     private final @Nullable ResumePoint resumePoint;
@@ -39,9 +41,6 @@ final class ChangeFetcher implements Runnable {
     private final StreamSource source;
     private final NodeResources resources;
     private final StreamLeader leader;
-    private final Executor deliveryExecutor;
-    private final Deque<PendingSlice> pendingSlices = new ArrayDeque<>();
-    private long pendingBytes;
     private volatile boolean isStopped;
 
     ChangeFetcher(
@@ -50,34 +49,34 @@ final class ChangeFetcher implements Runnable {
             CursorRouter router,
             StreamSource source,
             NodeResources resources,
-            StreamLeader leader,
-            Executor deliveryExecutor) {
+            StreamLeader leader) {
         this.cursorId = cursorId;
         this.resumePoint = resumePoint;
         this.router = router;
         this.source = source;
         this.resources = resources;
         this.leader = leader;
-        this.deliveryExecutor = deliveryExecutor;
     }
 
-    /** Returns when stopped, and throws when the cursor fails. Slices that are then still pending are fetched again. */
+    /** Returns when stopped, and throws when the cursor fails. */
     @Override
     public void run() {
         try (AsyncCursor cursor = router.openCursor(resumePoint).join()) {
-            // A spool spaces its replies by itself.
-            boolean isPaced = !router.usesSpools();
+            // A cursor on the spools spaces its replies and reads ahead by itself.
+            boolean isDirect = !router.usesSpools();
             leader.callProtocol((protocol, nowNanos) -> protocol.onCursorOpened(cursorId, nowNanos));
+            CompletableFuture<List<ChangeEvent>> readAhead = null;
             while (!isStopped) {
                 long startNanos = System.nanoTime();
                 List<ChangeEvent> events =
-                        cursor.fetchBatch(resources.getReplyBytes()).join();
+                        (readAhead != null ? readAhead : cursor.fetchBatch(resources.getReplyBytes())).join();
                 if (events.isEmpty() && cursor.hasAdvanced()) {
                     leader.callProtocol((protocol, nowNanos) -> protocol.onCursorAdvanced(cursorId, nowNanos));
                 }
-                dispatchBatch(events);
+                readAhead = isDirect && suggestsBacklog(events) ? cursor.fetchBatch(resources.getReplyBytes()) : null;
+                deliverBatch(events);
                 leader.awaitAppendCapacity(this);
-                if (isPaced && !suggestsBacklog(events)) {
+                if (isDirect && readAhead == null) {
                     NANOSECONDS.sleep(startNanos + SOURCE_FETCH_INTERVAL_NANOS - System.nanoTime());
                 }
             }
@@ -95,26 +94,43 @@ final class ChangeFetcher implements Runnable {
         return isStopped;
     }
 
-    private void dispatchBatch(List<ChangeEvent> events) {
+    private void deliverBatch(List<ChangeEvent> events) throws InterruptedException {
         long fetchedAtNanos = System.nanoTime();
-        releaseSlices();
-        int start = 0;
-        while (start < events.size() && !isStopped) {
-            int end = start;
+        Deque<Slice> slices = new ArrayDeque<>();
+        try {
+            submitSlices(events, slices);
+            while (!slices.isEmpty() && !isStopped) {
+                Slice slice = slices.getFirst();
+                // This does nothing if the pool has started the task.
+                slice.evaluation().run();
+                leader.deliverEvents(cursorId, slice.evaluation().get(), slice.prefetch(), fetchedAtNanos);
+                slices.removeFirst().prefetch().close();
+            }
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
+        } finally {
+            for (Slice slice : slices) {
+                slice.evaluation().cancel(false);
+                slice.prefetch().close();
+            }
+        }
+    }
+
+    private void submitSlices(List<ChangeEvent> events, Deque<Slice> slices) {
+        int end = 0;
+        while (end < events.size()) {
+            int start = end;
             long size = 0;
             while (end < events.size() && size < SLICE_BYTES) {
                 size += estimateSize(events.get(end++));
             }
-            if (pendingSlices.isEmpty() && end == events.size()) {
-                try (IndexOverlay.Prefetch prefetch = leader.openPrefetch()) {
-                    leader.deliverEvents(
-                            cursorId, evaluateEvents(events.subList(start, end), prefetch), prefetch, fetchedAtNanos);
-                }
-            } else {
-                submitSlice(events.subList(start, end), size, fetchedAtNanos);
-                releaseSlices();
+            List<ChangeEvent> part = events.subList(start, end);
+            IndexOverlay.Prefetch prefetch = leader.openPrefetch();
+            var evaluation = new FutureTask<>(() -> evaluateEvents(part, prefetch));
+            slices.add(new Slice(evaluation, prefetch));
+            if (start > 0) {
+                resources.getEvaluationPool().execute(evaluation);
             }
-            start = end;
         }
     }
 
@@ -132,31 +148,5 @@ final class ChangeFetcher implements Runnable {
     private static int estimateSize(ChangeEvent event) {
         Bytes document = event instanceof ChangeEvent.DocumentChange change ? change.document() : null;
         return EVENT_OVERHEAD_BYTES + (document == null ? 0 : document.length());
-    }
-
-    private void submitSlice(List<ChangeEvent> events, long size, long fetchedAtNanos) {
-        CompletableFuture<Void> previous = pendingSlices.isEmpty()
-                ? CompletableFuture.allOf()
-                : pendingSlices.getLast().delivery();
-        IndexOverlay.Prefetch prefetch = leader.openPrefetch();
-        CompletableFuture<Void> delivery = CompletableFuture.supplyAsync(
-                        () -> evaluateEvents(events, prefetch), resources.getEvaluationPool())
-                .thenAcceptBothAsync(
-                        previous,
-                        (evaluated, unused) -> leader.deliverEvents(cursorId, evaluated, prefetch, fetchedAtNanos),
-                        deliveryExecutor)
-                .whenComplete((unused, failure) -> prefetch.close());
-        pendingSlices.add(new PendingSlice(delivery, size));
-        pendingBytes += size;
-    }
-
-    /** Removes delivered slices, waits for more while over the memory limit, and rethrows a slice's failure. */
-    private void releaseSlices() {
-        while (!pendingSlices.isEmpty()
-                && (pendingSlices.getFirst().delivery().isDone() || pendingBytes > resources.getEvaluationBytes())) {
-            PendingSlice slice = pendingSlices.removeFirst();
-            slice.delivery().join();
-            pendingBytes -= slice.size();
-        }
     }
 }

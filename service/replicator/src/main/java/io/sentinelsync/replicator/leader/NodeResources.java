@@ -13,7 +13,6 @@ import java.util.concurrent.Executors;
 /** The threads and the memory that the streams of a node share. Memory is divided, so no stream waits for another. */
 public final class NodeResources implements AutoCloseable {
     private static final long MAX_APPEND_BYTES = 32 << 20;
-    private static final long MAX_EVALUATION_BYTES = 8 << 20;
     private static final long MAX_REPLY_BYTES = 3_500_000;
 
     private final ReplicatorSettings settings;
@@ -65,11 +64,6 @@ public final class NodeResources implements AutoCloseable {
     /** Returns the size of a source reply, of which the driver keeps a second copy, rounded up to a power of two. */
     long getReplyBytes() {
         return Math.min(MAX_REPLY_BYTES, getStageBytes() / 3);
-    }
-
-    /** Events that wait longer would only be copied by the garbage collector. */
-    long getEvaluationBytes() {
-        return Math.min(MAX_EVALUATION_BYTES, getStageBytes());
     }
 
     @Override

@@ -165,7 +165,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
 
     @Override
     public void openCursor(long cursorId, @Nullable ResumePoint start) {
-        fetcher = new ChangeFetcher(cursorId, start, router, source, context.resources(), this, executor);
+        fetcher = new ChangeFetcher(cursorId, start, router, source, context.resources(), this);
         reportOutcome(
                 CompletableFuture.runAsync(fetcher, context.resources().getBlockingPool()),
                 (unused, nowNanos) -> {},
