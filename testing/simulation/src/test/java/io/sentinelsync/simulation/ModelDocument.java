@@ -6,6 +6,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.BucketRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * A version of a document.
@@ -23,12 +24,14 @@ record ModelDocument(int id, int ownerMask, long version, boolean isInvalid) {
     }
 
     Bytes encode(int paddingBytes) {
+        byte[] padding = new byte[paddingBytes];
+        new SplittableRandom(version).nextBytes(padding);
         return new BinaryWriter(16)
                 .writeInt(id)
                 .writeByte(ownerMask)
                 .writeLong(version)
                 .writeBoolean(isInvalid)
-                .writeRaw(Bytes.wrap(new byte[paddingBytes]))
+                .writeRaw(Bytes.wrap(padding))
                 .toBytes();
     }
 

@@ -2,6 +2,7 @@ package io.sentinelsync.simulation;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
@@ -121,6 +122,10 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
         });
     }
 
+    BackgroundBudget getBudget() {
+        return process.getBackgroundBudget();
+    }
+
     SpoolStatus getStatus() {
         return node.getStatus();
     }
@@ -132,9 +137,8 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
 
     @SuppressWarnings("unchecked") // Each handler was registered with the types of its method.
     <Q, R> CompletableFuture<R> handleRequest(RpcMethod<Q, R> method, Q request) {
-        Object read = request instanceof SpoolMethods.ChainedRead chained ? chained.read() : request;
         if (process.isCrashed()
-                || (refusesReads && read instanceof ReadRequest)
+                || (refusesReads && request instanceof ReadRequest)
                 || (refusesCopies && request instanceof SpoolMethods.OfferRequest)) {
             return failedFuture(new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was refused."));
         }
@@ -145,7 +149,9 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
                     if (refusesReads && reply instanceof ReadReply) {
                         throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was closed.");
                     }
-                    return reply instanceof ReadReply events ? (R) introduceDefect((ReadRequest) read, events) : reply;
+                    return reply instanceof ReadReply events
+                            ? (R) introduceDefect((ReadRequest) request, events)
+                            : reply;
                 });
     }
 

@@ -1,10 +1,5 @@
 package io.sentinelsync.ingest.protocol;
 
-import static io.sentinelsync.ingest.protocol.SpoolMethods.READ_BACKLOG;
-import static io.sentinelsync.ingest.protocol.SpoolMethods.READ_CHAINED_BACKLOG;
-import static io.sentinelsync.ingest.protocol.SpoolMethods.READ_CHAINED_EVENTS;
-import static io.sentinelsync.ingest.protocol.SpoolMethods.READ_EVENTS;
-import static io.sentinelsync.ingest.protocol.SpoolMethods.TIMEOUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.EvictingQueue;
@@ -12,7 +7,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.ingest.protocol.SpoolMethods.ChainedRead;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
@@ -45,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class SpoolCursor implements AsyncCursor {
     private static final long CHANGEOVER_NANOS = MILLISECONDS.toNanos(10);
     private static final long BACKLOG_CHANGEOVER_NANOS = MILLISECONDS.toNanos(500);
-    private static final int MAX_REPLY_BYTES = 1 << 20;
+    private static final int MAX_LIVE_REPLY_BYTES = 1 << 20;
     private static final int WINDOW_SIZE = 4;
     private static final int MAX_KNOWN_CURSORS = 16;
 
@@ -74,10 +68,16 @@ final class SpoolCursor implements AsyncCursor {
             this.node = node;
             this.position = position;
         }
+
+        /** No read can continue one without an ID, even if the feature level has risen since. */
+        boolean acceptsRead() {
+            return reads.isEmpty()
+                    || (reads.size() < WINDOW_SIZE && reads.getLast().request().id() != 0);
+        }
     }
 
     /** {@code reply} completes with null if the call fails. */
-    private record PendingRead(long id, int maxBytes, CompletableFuture<@Nullable ReadReply> reply) {}
+    private record PendingRead(ReadRequest request, CompletableFuture<@Nullable ReadReply> reply) {}
 
     private enum Failure {
         UNREACHABLE,
@@ -249,27 +249,20 @@ final class SpoolCursor implements AsyncCursor {
             session.offset = null;
         }
         boolean isChained = environment.hasFeatureLevel3();
-        int windowSize = isChained ? WINDOW_SIZE : 1;
-        int maxBytes = (int) Math.min(MAX_REPLY_BYTES, Math.max(1, targetBytes / windowSize));
-        while (failure == null
-                && session.equals(preferred)
-                && isCurrent(session)
-                && session.reads.size() < windowSize) {
-            var request = new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes);
-            var chained = new ChainedRead(
-                    request,
-                    environment.createReadId(),
-                    session.reads.isEmpty() ? 0 : session.reads.getLast().id());
-            CompletableFuture<@Nullable ReadReply> reply = (isChained
-                            ? environment.callNode(
-                                    session.node,
-                                    hasBacklog ? READ_CHAINED_BACKLOG : READ_CHAINED_EVENTS,
-                                    chained,
-                                    TIMEOUT)
-                            : environment.callNode(
-                                    session.node, hasBacklog ? READ_BACKLOG : READ_EVENTS, request, TIMEOUT))
+        int maxBytes = (int) Math.min(
+                hasBacklog ? Integer.MAX_VALUE : MAX_LIVE_REPLY_BYTES,
+                Math.max(1, targetBytes / (isChained ? WINDOW_SIZE : 1)));
+        while (failure == null && session.equals(preferred) && isCurrent(session) && session.acceptsRead()) {
+            long id = isChained ? environment.createReadId() : 0;
+            long previousId = session.reads.isEmpty()
+                    ? 0
+                    : session.reads.getLast().request().id();
+            var request = new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes, id, previousId);
+            var method = (hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS).get(isChained ? 1 : 0);
+            CompletableFuture<@Nullable ReadReply> reply = environment
+                    .callNode(session.node, method, request, SpoolMethods.TIMEOUT)
                     .exceptionally(cause -> null);
-            session.reads.add(new PendingRead(chained.id(), maxBytes, reply));
+            session.reads.add(new PendingRead(request, reply));
             reply.thenRun(() -> handleReplies(session)).exceptionally(this::failAfterDefect);
         }
     }
@@ -300,7 +293,9 @@ final class SpoolCursor implements AsyncCursor {
         } else if (isCurrent) {
             session.failure = reply == null ? Failure.UNREACHABLE : Failure.ABSENT;
         }
-        if (reply == null || session.failure != null || reply.endsChain(read.maxBytes())) {
+        if (reply == null
+                || session.failure != null
+                || reply.endsChain(read.request().maxBytes())) {
             session.reads.clear();
         }
         if (session.failure != null) {
@@ -393,7 +388,7 @@ final class SpoolCursor implements AsyncCursor {
                         session.node,
                         SpoolMethods.AWAIT_HEAD,
                         new HeadRequest(streamId, counter, Math.max(counter, session.headCounter)),
-                        TIMEOUT)
+                        SpoolMethods.TIMEOUT)
                 .handle((head, cause) ->
                         cause == null ? head.map(SentinelId::counter).orElse(0L) : -1L)
                 .thenAccept(headCounter -> handleHead(session, headCounter))

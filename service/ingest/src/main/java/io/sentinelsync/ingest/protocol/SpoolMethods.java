@@ -2,6 +2,7 @@ package io.sentinelsync.ingest.protocol;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.sentinelsync.core.BinaryReader;
@@ -42,40 +43,32 @@ public final class SpoolMethods {
      * sentinel} in another segment.
      *
      * @param sentinel the last sentinel event before {@code offset}
+     * @param id identifies the read, or is 0 below feature level 3, where a stream has one read in flight
+     * @param previousId if it is not 0, the spool ignores {@code sentinel} and {@code offset}, and continues where its reply to
+     *     that read ends. The replies are thus those that the stream would get by sending each read after the previous reply
      */
     public record ReadRequest(
             StreamId streamId,
             SentinelId sentinel,
             @Nullable SegmentOffset offset,
-            int maxBytes) {
+            int maxBytes,
+            long id,
+            long previousId) {
         void writeTo(BinaryWriter writer) {
             sentinel.writeTo(writer.writeLong(streamId.value()));
             writeOptional(offset, SegmentOffset::writeTo, writer.writeVarLong(maxBytes));
+            if (id != 0) {
+                writer.writeLong(id).writeLong(previousId);
+            }
         }
 
         static ReadRequest readFrom(BinaryReader reader) {
             var streamId = new StreamId(reader.readLong());
             SentinelId sentinel = SentinelId.readFrom(reader);
             int maxBytes = reader.readVarInt();
-            return new ReadRequest(streamId, sentinel, readOptional(reader, SegmentOffset::readFrom), maxBytes);
-        }
-    }
-
-    /**
-     * One of several reads that a stream has in flight. The spool continues where its reply to {@code previousId} ended, so the
-     * replies are those that the stream would get by sending each read after the previous reply.
-     *
-     * @param previousId 0 if the read starts at the position in {@code read}
-     */
-    public record ChainedRead(ReadRequest read, long id, long previousId) {
-        void writeTo(BinaryWriter writer) {
-            read.writeTo(writer.writeLong(id).writeLong(previousId));
-        }
-
-        static ChainedRead readFrom(BinaryReader reader) {
-            long id = reader.readLong();
-            long previousId = reader.readLong();
-            return new ChainedRead(ReadRequest.readFrom(reader), id, previousId);
+            SegmentOffset offset = readOptional(reader, SegmentOffset::readFrom);
+            long id = reader.hasRemaining() ? reader.readLong() : 0;
+            return new ReadRequest(streamId, sentinel, offset, maxBytes, id, id == 0 ? 0 : reader.readLong());
         }
     }
 
@@ -95,7 +88,7 @@ public final class SpoolMethods {
      * Events of one segment.
      *
      * @param cursorId identifies the cursor of the source that delivered them
-     * @param hasBacklog whether a size limit ended the reply
+     * @param hasBacklog whether further events are waiting, because a size limit or the end of an old segment ended the reply
      */
     public record ReadReply(
             ReadOutcome outcome,
@@ -226,14 +219,12 @@ public final class SpoolMethods {
     /** Ends a call to a node that is paused or cut off. Nothing waits for it while another spool is ahead. */
     static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    static final RpcMethod<ReadRequest, ReadReply> READ_EVENTS = createReadMethod("ingest.readEvents", Lane.FEED);
-    static final RpcMethod<ReadRequest, ReadReply> READ_BACKLOG = createReadMethod("ingest.readBacklog", Lane.BULK);
+    /** Indexed by version minus 1. Version 2, of feature level 3, chains reads and compresses a backlog. */
+    static final List<RpcMethod<ReadRequest, ReadReply>> READ_EVENTS = List.of(
+            createReadMethod("ingest.readEvents", 1, Lane.FEED), createReadMethod("ingest.readEvents", 2, Lane.FEED));
 
-    /** From feature level 3 on, these replace the two methods above. */
-    static final RpcMethod<ChainedRead, ReadReply> READ_CHAINED_EVENTS = chainMethod(READ_EVENTS, EventCodec.PLAIN);
-
-    static final RpcMethod<ChainedRead, ReadReply> READ_CHAINED_BACKLOG =
-            chainMethod(READ_BACKLOG, EventCodec.COMPRESSED);
+    static final List<RpcMethod<ReadRequest, ReadReply>> READ_BACKLOG = List.of(
+            createReadMethod("ingest.readBacklog", 1, Lane.BULK), createReadMethod("ingest.readBacklog", 2, Lane.BULK));
 
     static final RpcMethod<HeadRequest, Optional<SentinelId>> AWAIT_HEAD = new RpcMethod<>(
             "ingest.awaitHead",
@@ -277,11 +268,10 @@ public final class SpoolMethods {
 
     /** Registers every method. {@code node} returns the node's spool, or throws if there is none. */
     public static void registerHandlers(Registry registry, Supplier<SpoolNode> node) {
-        registry.register(READ_EVENTS, request -> node.get().getServer().readEvents(request, false));
-        registry.register(READ_BACKLOG, request -> node.get().getServer().readEvents(request, true));
-        registry.register(READ_CHAINED_EVENTS, request -> node.get().getServer().readChained(request, false));
-        registry.register(
-                READ_CHAINED_BACKLOG, request -> node.get().getServer().readChained(request, true));
+        for (RpcMethod<ReadRequest, ReadReply> method : Iterables.concat(READ_EVENTS, READ_BACKLOG)) {
+            registry.register(
+                    method, request -> node.get().getServer().readEvents(request, method.lane() == Lane.BULK));
+        }
         registry.register(AWAIT_HEAD, request -> node.get().getServer().awaitHead(request));
         registry.register(OFFER_SEGMENTS, request -> node.get().getCopier().offerSegments(request));
         registry.register(READ_BLOCKS, request -> node.get().getCopier().readBlocks(request));
@@ -292,27 +282,16 @@ public final class SpoolMethods {
         registry.register(GET_STATUS, unused -> completedFuture(node.get().getStatus()));
     }
 
-    private static RpcMethod<ReadRequest, ReadReply> createReadMethod(String name, Lane lane) {
+    private static RpcMethod<ReadRequest, ReadReply> createReadMethod(String name, int version, Lane lane) {
+        Codec<List<ChangeEvent>> events = version > 1 && lane == Lane.BULK ? EventCodec.COMPRESSED : EventCodec.PLAIN;
         return new RpcMethod<>(
                 name,
+                version,
                 lane,
                 new Codec<>(ReadRequest::writeTo, ReadRequest::readFrom),
-                createReplyCodec(EventCodec.PLAIN));
-    }
-
-    private static RpcMethod<ChainedRead, ReadReply> chainMethod(
-            RpcMethod<ReadRequest, ReadReply> method, Codec<List<ChangeEvent>> eventCodec) {
-        return new RpcMethod<>(
-                method.name(),
-                2,
-                method.lane(),
-                new Codec<>(ChainedRead::writeTo, ChainedRead::readFrom),
-                createReplyCodec(eventCodec));
-    }
-
-    private static Codec<ReadReply> createReplyCodec(Codec<List<ChangeEvent>> eventCodec) {
-        return new Codec<>(
-                (reply, writer) -> reply.writeTo(writer, eventCodec), reader -> ReadReply.readFrom(reader, eventCodec));
+                new Codec<>(
+                        (reply, writer) -> reply.writeTo(writer, events),
+                        reader -> ReadReply.readFrom(reader, events)));
     }
 
     private static <T> void writeOptional(@Nullable T value, BiConsumer<T, BinaryWriter> encoder, BinaryWriter writer) {

@@ -4,8 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -13,7 +14,6 @@ import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.BackgroundBudget.Work;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.ingest.protocol.SpoolMethods.ChainedRead;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -57,7 +56,6 @@ final class SpoolServer {
     private static final int MIN_REPLY_BYTES = 64 << 10;
 
     private final Spool spool;
-
     private final IngestEnvironment environment;
     private final Function<StreamId, @Nullable StreamFilter> streamFilters;
     private final long fetchIntervalNanos;
@@ -65,8 +63,9 @@ final class SpoolServer {
     @GuardedBy("this")
     private final List<PendingRequest<?>> waitingRequests = new ArrayList<>();
 
-    /** Where the successor of each recent chained read starts, or null if it is void. Either read can arrive first. */
-    private final Map<Long, CompletableFuture<@Nullable Continuation>> continuations;
+    /** Where the successor of a read starts, by that read's ID. Either can arrive first. Each ended chain leaves an entry. */
+    private final LoadingCache<Long, CompletableFuture<Continuation>> continuations =
+            CacheBuilder.newBuilder().maximumSize(10_000).build(CacheLoader.from(() -> new CompletableFuture<>()));
 
     /** {@code dueEventCount} is the number of recorded events for which the reply is not delayed. */
     private record Continuation(
@@ -86,55 +85,37 @@ final class SpoolServer {
             Function<StreamId, @Nullable StreamFilter> streamFilters,
             Duration fetchInterval) {
         this.spool = spool;
-
         this.environment = environment;
         this.streamFilters = streamFilters;
         fetchIntervalNanos = fetchInterval.toNanos();
-        continuations = CacheBuilder.newBuilder()
-                .expireAfterWrite(SpoolMethods.TIMEOUT.multipliedBy(2))
-                .ticker(new Ticker() {
-                    @Override
-                    public long read() {
-                        return environment.getNanos();
-                    }
-                })
-                .<Long, CompletableFuture<@Nullable Continuation>>build()
-                .asMap();
     }
 
     CompletableFuture<ReadReply> readEvents(ReadRequest request, boolean isBacklog) {
-        return readEvents(request, isBacklog, BACKLOG_EVENT_COUNT);
-    }
-
-    CompletableFuture<ReadReply> readChained(ChainedRead chained, boolean isBacklog) {
-        ReadRequest read = chained.read();
-        CompletableFuture<@Nullable Continuation> next = getContinuation(chained.id());
-        CompletableFuture<@Nullable Continuation> previous = chained.previousId() == 0
-                ? completedFuture(new Continuation(read.sentinel(), read.offset(), BACKLOG_EVENT_COUNT))
-                : getContinuation(chained.previousId());
+        CompletableFuture<Continuation> next = continuations.getUnchecked(request.id());
+        CompletableFuture<Continuation> previous = request.previousId() == 0
+                ? completedFuture(new Continuation(request.sentinel(), request.offset(), BACKLOG_EVENT_COUNT))
+                : continuations.getUnchecked(request.previousId());
         return previous.thenCompose(start -> {
-                    continuations.remove(chained.previousId());
-                    if (start == null) {
-                        throw new ServiceException(
-                                SpoolError.SPOOL_UNAVAILABLE, "The previous read has ended the chain.");
-                    }
-                    var request = new ReadRequest(read.streamId(), start.sentinel(), start.offset(), read.maxBytes());
+                    continuations.invalidate(request.previousId());
+                    var read = new ReadRequest(
+                            request.streamId(), start.sentinel(), start.offset(), request.maxBytes(), 0, 0);
                     // The next read starts before this reply is encoded, so the two run on different threads.
-                    return readEvents(request, isBacklog, start.dueEventCount())
-                            .whenComplete((reply, failure) ->
-                                    next.complete(failure == null ? continueAfter(request, reply) : null));
+                    return awaitReply(read, isBacklog, start.dueEventCount()).thenApply(reply -> {
+                        if (!reply.endsChain(request.maxBytes())) {
+                            next.complete(continueAfter(read, reply));
+                        }
+                        return reply;
+                    });
                 })
-                .whenComplete((reply, failure) -> next.complete(null));
+                .whenComplete((reply, failure) -> {
+                    if (!next.isDone()) {
+                        next.completeExceptionally(new ServiceException(
+                                SpoolError.SPOOL_UNAVAILABLE, "The previous read has ended the chain."));
+                    }
+                });
     }
 
-    private CompletableFuture<@Nullable Continuation> getContinuation(long readId) {
-        return continuations.computeIfAbsent(readId, unused -> new CompletableFuture<>());
-    }
-
-    private static @Nullable Continuation continueAfter(ReadRequest request, ReadReply reply) {
-        if (reply.endsChain(request.maxBytes())) {
-            return null;
-        }
+    private static Continuation continueAfter(ReadRequest request, ReadReply reply) {
         SentinelId sentinel = Lists.reverse(reply.events()).stream()
                 .filter(SentinelChange.class::isInstance)
                 .findFirst()
@@ -151,7 +132,7 @@ final class SpoolServer {
         return new Continuation(sentinel, reply.nextOffset(), Math.min(dueEventCount, BACKLOG_EVENT_COUNT));
     }
 
-    private CompletableFuture<ReadReply> readEvents(ReadRequest request, boolean isBacklog, long dueEventCount) {
+    private CompletableFuture<ReadReply> awaitReply(ReadRequest request, boolean isBacklog, long dueEventCount) {
         StreamFilter filter = streamFilters.apply(request.streamId());
         if (filter == null) {
             // The node's metadata is behind, so it cannot tell whether it holds the position.
@@ -166,7 +147,8 @@ final class SpoolServer {
                 isBacklog && !(offset != null && segment != null && segment.isInMemory(offset.eventIndex()));
         BackgroundBudget budget = environment.getBackgroundBudget();
         BooleanSupplier isAdmitted = () -> !isCharged || budget.getWaitNanos(Work.SPOOL, environment.getNanos()) == 0;
-        var reduced = new ReadRequest(request.streamId(), request.sentinel(), offset, MIN_REPLY_BYTES);
+        var reduced = new ReadRequest(
+                request.streamId(), request.sentinel(), offset, Math.min(MIN_REPLY_BYTES, request.maxBytes()), 0, 0);
         return submitRequest(
                 () -> isAdmitted.getAsBoolean() && isReadReady(request, filter, dueNanos, dueEventCount),
                 () -> {
@@ -288,7 +270,7 @@ final class SpoolServer {
      * Reads from {@code eventIndex}. A segment that has ended is served only up to its last sentinel event, since it may
      * have ended because its cursor skipped events after that.
      */
-    private static ReadReply scanSegment(
+    private ReadReply scanSegment(
             Segment segment, long eventIndex, ReadOutcome outcome, ReadRequest request, StreamFilter filter) {
         long counter = request.sentinel().counter() - (outcome == ReadOutcome.RESTARTED ? 1 : 0);
         long endCounter = segment.isRecording() ? Long.MAX_VALUE : segment.getLastCounter();
@@ -323,7 +305,11 @@ final class SpoolServer {
             isFull = selectedBytes >= request.maxBytes() || scannedBytes >= maxScannedBytes;
         }
         SegmentHeader header = segment.getHeader();
-        return new ReadReply(outcome, selected, new SegmentOffset(header.id(), eventIndex), header.cursorId(), isFull);
+        // The end of a finished segment's file is not the end of the backlog if the reader has recorded later ones.
+        long recordingCounter = spool.getRecordingCounter();
+        boolean hasBacklog = isFull || (isFromDisk && counter < recordingCounter && recordingCounter != Long.MAX_VALUE);
+        return new ReadReply(
+                outcome, selected, new SegmentOffset(header.id(), eventIndex), header.cursorId(), hasBacklog);
     }
 
     private List<Segment> listCandidates(long counter, StreamFilter filter) {

@@ -1,0 +1,129 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.sentinel.Stamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The window of a stream's reads, and the background budget, limit how fast events leave a spool. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("listSeeds")
+class SpoolFlowControlTest extends ScenarioTestBase {
+    private static final int DOCUMENT_BYTES = 100_000;
+    private static final int BACKLOG_DOCUMENT_COUNT = 400;
+
+    /** One core under contention gets 1 MB/s from the bucket and 4 MB/s from the floor, so 40 MB take 8 s. */
+    private static final Duration MIN_THROTTLED_DURATION = Duration.ofSeconds(6);
+
+    private final List<ModelSpool> spools = simulation.spools;
+    private int writeCount;
+
+    SpoolFlowControlTest(long seed) {
+        super(seed);
+        simulation.segmentBytes = 4 << 20;
+        simulation.fetchBytes = 2 << 20;
+        simulation.limits = new ResourceLimits(8 << 20, 8 << 20, 1 << 20);
+        simulation.startSpools();
+    }
+
+    @BeforeEach
+    void awaitSteadyState() {
+        loop.runFor(Duration.ofSeconds(15));
+        source.paddingBytes = DOCUMENT_BYTES;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chargesBacklogReadsToBudget(boolean chainsReads) {
+        simulation.chainsReads = chainsReads;
+        stream.getLeader().crashLeader();
+        writeDocuments(BACKLOG_DOCUMENT_COUNT);
+        // Each node has its own budget, so only one serves the stream.
+        spools.subList(1, 3).forEach(spool -> spool.refusesReads = true);
+        startContention(spools.get(0));
+        loop.runFor(Duration.ofSeconds(5));
+
+        stream.electLeader();
+
+        assertThat(measureDuration(this::hasAppliedEveryWrite))
+                .isBetween(MIN_THROTTLED_DURATION, Duration.ofSeconds(40));
+        assertConvergesWithoutResnapshot();
+    }
+
+    @Test
+    void chargesCopiesOfFinishedSegmentsToBudget() {
+        ModelSpool copy = spools.get(2);
+        stream.getLeader().crashLeader();
+        copy.crashSpool();
+        writeDocuments(BACKLOG_DOCUMENT_COUNT);
+
+        copy.startSpool();
+        startContention(copy);
+
+        assertThat(measureDuration(() -> copy.disk.getTotalBytes() >= (long) BACKLOG_DOCUMENT_COUNT * DOCUMENT_BYTES))
+                .isBetween(MIN_THROTTLED_DURATION.minusSeconds(1), Duration.ofSeconds(40));
+    }
+
+    /** The documents arrive at 10 MB/s, which is twice the budget. */
+    @Test
+    void doesNotThrottleStreamThatKeepsUp() {
+        spools.forEach(this::startContention);
+
+        writeDocuments(3 * BACKLOG_DOCUMENT_COUNT);
+
+        assertThat(measureDuration(this::hasAppliedEveryWrite)).isLessThan(MIN_THROTTLED_DURATION);
+    }
+
+    /** Each document exceeds a reply's limit by enough to end the chain, so the reads behind it are void. */
+    @Test
+    void appliesLargeDocumentsOnceWhenFeatureLevelRisesDuringBacklog() {
+        simulation.chainsReads = false;
+        source.paddingBytes = 900_000;
+        stream.getLeader().crashLeader();
+        writeDocuments(30);
+
+        stream.electLeader();
+        simulation.runUntil(() -> listNewOperations().size() >= 5);
+        simulation.chainsReads = true;
+
+        assertConvergesWithoutResnapshot();
+        assertThat(listNewOperations()).hasSize(writeCount);
+        assertThat(simulation.lastReadId).isPositive();
+    }
+
+    private void startContention(ModelSpool spool) {
+        spool.getBudget().recordDelays(Duration.ofSeconds(1).toNanos(), 0, loop.getNanos());
+        loop.scheduleTask(Duration.ofNanos(BackgroundBudget.SAMPLE_PERIOD_NANOS), () -> startContention(spool));
+    }
+
+    private void writeDocuments(int count) {
+        for (int index = 0; index < count; index++) {
+            source.putDocument(ORDERS, writeCount++ % DOCUMENT_COUNT, FIRST_OWNER, false);
+            simulation.sendStamp(new Stamp.CheckpointRequest("another rule set", 1, loop.getNanos()));
+            loop.runFor(Duration.ofMillis(10));
+        }
+    }
+
+    private boolean hasAppliedEveryWrite() {
+        return listNewEntries().stream()
+                        .mapToInt(entry -> entry.operations().size())
+                        .sum()
+                == writeCount;
+    }
+
+    private Duration measureDuration(BooleanSupplier isFinished) {
+        long startNanos = loop.getNanos();
+        simulation.runUntil(isFinished);
+        return Duration.ofNanos(loop.getNanos() - startNanos);
+    }
+}
