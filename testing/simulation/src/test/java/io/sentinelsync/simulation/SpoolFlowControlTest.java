@@ -76,12 +76,14 @@ class SpoolFlowControlTest extends ScenarioTestBase {
 
     /** The documents arrive at 10 MB/s, which is twice the budget. */
     @Test
-    void doesNotThrottleStreamThatKeepsUp() {
+    void doesNotThrottleStreamThatIsBrieflyBehind() {
         spools.forEach(this::startContention);
+        loop.runFor(Duration.ofSeconds(1));
 
+        stream.getLeader().pauseLeader(Duration.ofMillis(700));
         writeDocuments(3 * BACKLOG_DOCUMENT_COUNT);
 
-        assertThat(measureDuration(this::hasAppliedEveryWrite)).isLessThan(MIN_THROTTLED_DURATION);
+        assertThat(measureDuration(this::hasAppliedEveryWrite)).isLessThan(Duration.ofSeconds(3));
     }
 
     /** Each document exceeds a reply's limit by enough to end the chain, so the reads behind it are void. */

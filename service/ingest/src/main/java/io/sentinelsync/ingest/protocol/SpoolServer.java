@@ -56,6 +56,7 @@ final class SpoolServer {
     private static final int MIN_REPLY_BYTES = 64 << 10;
 
     private final Spool spool;
+    private final SpoolPeers peers;
     private final IngestEnvironment environment;
     private final Function<StreamId, @Nullable StreamFilter> streamFilters;
     private final long fetchIntervalNanos;
@@ -81,10 +82,12 @@ final class SpoolServer {
 
     SpoolServer(
             Spool spool,
+ SpoolPeers peers,
             IngestEnvironment environment,
             Function<StreamId, @Nullable StreamFilter> streamFilters,
             Duration fetchInterval) {
         this.spool = spool;
+this.peers = peers;
         this.environment = environment;
         this.streamFilters = streamFilters;
         fetchIntervalNanos = fetchInterval.toNanos();
@@ -141,14 +144,12 @@ final class SpoolServer {
                     "The spool does not know streamId=%s.".formatted(request.streamId())));
         }
         long dueNanos = environment.getNanos() + fetchIntervalNanos;
-        SegmentOffset offset = request.offset();
-        Segment segment = offset == null ? null : spool.getSegment(offset.segmentId());
-        boolean isCharged =
-                isBacklog && !(offset != null && segment != null && segment.isInMemory(offset.eventIndex()));
+        // A stream that is only briefly behind is not background work: the budget can be below its write rate.
+        boolean isCharged = isBacklog && peers.isLagging(request.sentinel().counter());
         BackgroundBudget budget = environment.getBackgroundBudget();
         BooleanSupplier isAdmitted = () -> !isCharged || budget.getWaitNanos(Work.SPOOL, environment.getNanos()) == 0;
         var reduced = new ReadRequest(
-                request.streamId(), request.sentinel(), offset, Math.min(MIN_REPLY_BYTES, request.maxBytes()), 0, 0);
+                request.streamId(), request.sentinel(), request.offset(), Math.min(MIN_REPLY_BYTES, request.maxBytes()), 0, 0);
         return submitRequest(
                 () -> isAdmitted.getAsBoolean() && isReadReady(request, filter, dueNanos, dueEventCount),
                 () -> {
