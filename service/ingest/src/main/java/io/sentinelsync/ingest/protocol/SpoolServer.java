@@ -82,12 +82,12 @@ final class SpoolServer {
 
     SpoolServer(
             Spool spool,
- SpoolPeers peers,
+            SpoolPeers peers,
             IngestEnvironment environment,
             Function<StreamId, @Nullable StreamFilter> streamFilters,
             Duration fetchInterval) {
         this.spool = spool;
-this.peers = peers;
+        this.peers = peers;
         this.environment = environment;
         this.streamFilters = streamFilters;
         fetchIntervalNanos = fetchInterval.toNanos();
@@ -149,7 +149,12 @@ this.peers = peers;
         BackgroundBudget budget = environment.getBackgroundBudget();
         BooleanSupplier isAdmitted = () -> !isCharged || budget.getWaitNanos(Work.SPOOL, environment.getNanos()) == 0;
         var reduced = new ReadRequest(
-                request.streamId(), request.sentinel(), request.offset(), Math.min(MIN_REPLY_BYTES, request.maxBytes()), 0, 0);
+                request.streamId(),
+                request.sentinel(),
+                request.offset(),
+                Math.min(MIN_REPLY_BYTES, request.maxBytes()),
+                0,
+                0);
         return submitRequest(
                 () -> isAdmitted.getAsBoolean() && isReadReady(request, filter, dueNanos, dueEventCount),
                 () -> {

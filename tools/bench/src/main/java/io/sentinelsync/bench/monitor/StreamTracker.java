@@ -33,6 +33,10 @@ final class StreamTracker {
     private long snapshotStartMicros;
     private long scannedBytesAtStart;
     private boolean isSnapshotPending;
+
+    /** Whether the pending snapshot's only cause is a token error, after which a spool can still continue the stream. */
+    private boolean isOnlyTokenRefused;
+
     private long expectedResnapshotCount;
     private long lastVisibleSnapshotMicros;
     private boolean wasSnapshotVisible;
@@ -57,6 +61,7 @@ final class StreamTracker {
         if (hasPreviousPoll) {
             unreportedFaultMicros.add(timeMicros);
             if (kind == ActionKind.DAMAGE_SENTINEL) {
+                isOnlyTokenRefused = false;
                 startSnapshot(timeMicros, resnapshotCount + 1);
             }
         }
@@ -68,6 +73,7 @@ final class StreamTracker {
         String state = status.path("state").asText();
         boolean hasNewResnapshot = hasPreviousPoll && newResnapshotCount > resnapshotCount;
         if (hasNewResnapshot || (hasPreviousPoll && newTokenErrorCount > tokenErrorCount)) {
+            isOnlyTokenRefused = !hasNewResnapshot && (isOnlyTokenRefused || !isSnapshotPending);
             startSnapshot(nowMicros, resnapshotCount + 1);
         }
         for (long count = resnapshotCount; hasPreviousPoll && count < newResnapshotCount; count++) {
@@ -96,10 +102,13 @@ final class StreamTracker {
         resnapshotCount = Math.max(resnapshotCount, newResnapshotCount);
         scannedBytes = newScannedBytes;
         tokenErrorCount = newTokenErrorCount;
-        if (state.equals("streaming")
-                && resnapshotCount >= expectedResnapshotCount
-                && status.path("lagMillis").asLong() < MAX_SERVABLE_LAG_MILLIS) {
-            endSnapshot(EpochClock.toSeconds(nowMicros - snapshotStartMicros));
+        if (state.equals("streaming") && status.path("lagMillis").asLong() < MAX_SERVABLE_LAG_MILLIS) {
+            if (resnapshotCount >= expectedResnapshotCount) {
+                endSnapshot(EpochClock.toSeconds(nowMicros - snapshotStartMicros));
+            } else if (isOnlyTokenRefused && nowMicros - snapshotStartMicros > SCAN_TOLERANCE_MICROS) {
+                // The stream's lag is less than the error's age, so it has passed the refused position.
+                isSnapshotPending = false;
+            }
         }
     }
 

@@ -44,6 +44,17 @@ class StreamTrackerTest {
     }
 
     @Test
+    void recordsNoSnapshotWhenStreamPassesRefusedToken() {
+        recordPoll(31, "streaming", 0, 1000, 1);
+        assertThat(tracker.isSnapshotPending()).isTrue();
+
+        recordPoll(50, "streaming", 0, 1000, 1);
+
+        assertThat(tracker.isSnapshotPending()).isFalse();
+        assertThat(tracker.finishTracking()).isEmpty();
+    }
+
+    @Test
     void detectsScanThatStatusDoesNotShow() {
         recordPoll(30, "streaming", 0, 2000, 0);
         tracker.finishTracking();
