@@ -45,7 +45,6 @@ final class PipelinedAppender extends LogAppenderBase {
     private static final int MAX_REQUEST_BYTES = 400_000;
     private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int MAX_WINDOW_ENTRIES = 2048;
-    private static final int MIN_BULK_BYTES = 256 << 10;
 
     /** Reading further behind the end of the log can load a segment from disk. */
     private static final int CACHED_ENTRY_COUNT = 4;
@@ -249,7 +248,7 @@ final class PipelinedAppender extends LogAppenderBase {
         if (entries.isEmpty()) {
             return false;
         }
-        var method = byteCount >= MIN_BULK_BYTES ? RaftProtocol.APPEND_BULK : RaftProtocol.APPEND;
+        var method = byteCount >= MAX_REQUEST_BYTES ? RaftProtocol.APPEND_BULK : RaftProtocol.APPEND;
         if (windowRequests > 0 && !method.equals(windowMethod)) {
             // Only requests on one connection stay in order.
             if (method.equals(RaftProtocol.APPEND_BULK)) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuorumTracker {
     /** The notification runs on an I/O thread, so larger entries are left to the apply thread. */
-    private static final int MAX_ENTRY_BYTES = 256 << 10;
+    private static final int MAX_ENTRY_BYTES = Fragments.MAX_FRAGMENT_BYTES;
 
     /** {@code entry} is null if it is too large. */
     private record PendingEntry(EntryId id, @Nullable Bytes entry) {}

@@ -60,6 +60,23 @@ class StreamScenarioTest extends ScenarioTestBase {
     }
 
     @Test
+    void appendsOperationsOfBurstAheadOfItsAnswer() {
+        stream.getLeader().protocol.setLimits(LARGE_LIMITS);
+        simulation.limits = LARGE_LIMITS;
+        for (int count = 0; count < 5000; count++) {
+            source.putDocument("parts", count % 2, FIRST_OWNER, false);
+        }
+        long nonce = stream.requestCheckpoint();
+
+        simulation.runUntil(() -> stream.checker.isAnswered(nonce));
+
+        assertThat(listNewOperations()).hasSize(5000);
+        assertThat(listNewEntries()).hasSizeBetween(3, 20);
+        assertThat(listNewEntries().get(0).operations()).hasSizeBetween(100, 1000);
+        assertThat(listNewEntries().get(0).requests()).isEmpty();
+    }
+
+    @Test
     void publishesTransactionWithMoreOperationsThanOneCounterNumbers() {
         stream.getLeader().protocol.setLimits(LARGE_LIMITS);
         simulation.limits = LARGE_LIMITS;

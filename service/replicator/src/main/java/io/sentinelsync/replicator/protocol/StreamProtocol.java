@@ -44,9 +44,6 @@ public final class StreamProtocol {
     public static final Reason RETIREMENT =
             Reason.of(ReplicatorError.STREAM_RETIRED, "The stream is sealed and publishes no more checkpoints.");
 
-    /** With this many entries uncommitted, only size creates another, so a slow log gets fewer and larger entries. */
-    private static final int MAX_PIPELINED_CHECKPOINTS = 3;
-
     /** Storage lag is measured periodically, so this bounds how far a scan can exceed its limit before it pauses. */
     private static final long MAX_SCAN_BYTES_PER_TIMER = 64 << 20;
 
@@ -471,7 +468,7 @@ public final class StreamProtocol {
         boolean isEntryDue = sequencer.hasAnsweredRequests()
                 || (isDataDue && sequencer.hasDataToPublish())
                 || (isKeepaliveDue && pacer.isTokenWorthLogging(position.getTokenReceivedAtNanos()));
-        if (isEntryDue && log.getUncommittedCount() < MAX_PIPELINED_CHECKPOINTS) {
+        if (isEntryDue && log.canAppendCheckpoint()) {
             appendEntry(nowNanos);
         }
         superviseCursor(nowNanos);
@@ -524,7 +521,7 @@ public final class StreamProtocol {
     }
 
     private void appendIfFull(long nowNanos) {
-        if (sequencer.getPendingBytes() > limits.getEntryBytes()) {
+        if (sequencer.getPendingBytes() > limits.getEntryBytes() || log.isEarlyEntryDue()) {
             appendEntry(nowNanos);
         }
     }
