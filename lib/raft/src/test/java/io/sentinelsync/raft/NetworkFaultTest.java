@@ -4,6 +4,8 @@ import static io.sentinelsync.raft.FaultyNetwork.Conditions.NO_LINK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.Bytes;
@@ -18,15 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +45,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Execution(ExecutionMode.CONCURRENT)
 class NetworkFaultTest {
     private static final int MEMBER_COUNT = 3;
+
+    private static final int MAX_PENDING_CALLS = 8;
 
     private enum Fault {
         LOSS,
@@ -62,7 +67,8 @@ class NetworkFaultTest {
 
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
     private final AtomicLong acknowledgedIndex = new AtomicLong();
-    private final AtomicInteger[] pendingCounts = {new AtomicInteger(), new AtomicInteger(), new AtomicInteger()};
+    private final Multiset<Integer> pendingAppends = ConcurrentHashMultiset.create();
+    private final Multiset<Integer> pendingBarriers = ConcurrentHashMultiset.create();
     private long entrySeed;
 
     static LongStream listSeeds() {
@@ -98,7 +104,7 @@ class NetworkFaultTest {
             assertThat(violations).isEmpty();
             await("completion of every call")
                     .atMost(TestGroup.TIMEOUT)
-                    .untilAsserted(() -> assertThat(pendingCounts).allMatch(count -> count.get() == 0));
+                    .until(() -> pendingAppends.isEmpty() && pendingBarriers.isEmpty());
         }
     }
 
@@ -145,31 +151,41 @@ class NetworkFaultTest {
         }
     }
 
+    /** Barriers have a limit of their own, so that they continue on a deposed leader whose appends are stuck. */
     private void callLeaders(TestGroup group) {
         for (int nodeIndex = 0; nodeIndex < MEMBER_COUNT; nodeIndex++) {
             TestGroup.Node node = group.getNode(nodeIndex);
-            AtomicInteger pendingCount = pendingCounts[nodeIndex];
-            if (node == null || !node.log().isLeader() || pendingCount.get() >= 16) {
-                continue;
+            if (node != null && node.log().isLeader()) {
+                callWithinLimit(pendingBarriers, nodeIndex, () -> checkBarrier(node.log()));
+                callWithinLimit(pendingAppends, nodeIndex, () -> appendEntry(node.log()));
             }
-            pendingCount.addAndGet(2);
-            long minIndex = acknowledgedIndex.get();
-            node.log().commitBarrier().whenComplete((barrierIndex, failure) -> {
-                if (failure == null && barrierIndex < minIndex) {
-                    violations.add("barrierIndex=%d precedes acknowledgedIndex=%d".formatted(barrierIndex, minIndex));
-                }
-                pendingCount.decrementAndGet();
-            });
-            Bytes entry = TestGroup.createEntry(--entrySeed, entrySeed % 40 == 0 ? 700_000 : 200);
-            node.log().append(entry).whenComplete((result, failure) -> {
-                if (failure == null) {
-                    long index = Long.parseLong(result.toUtf8());
-                    recordCommit(index, entry);
-                    acknowledgedIndex.accumulateAndGet(index, Math::max);
-                }
-                pendingCount.decrementAndGet();
-            });
         }
+    }
+
+    private static void callWithinLimit(
+            Multiset<Integer> pendingCalls, int nodeIndex, Supplier<CompletableFuture<?>> call) {
+        if (pendingCalls.count(nodeIndex) < MAX_PENDING_CALLS) {
+            pendingCalls.add(nodeIndex);
+            call.get().whenComplete((result, failure) -> pendingCalls.remove(nodeIndex));
+        }
+    }
+
+    private CompletableFuture<?> checkBarrier(ReplicatedLog log) {
+        long minIndex = acknowledgedIndex.get();
+        return log.commitBarrier().thenAccept(barrierIndex -> {
+            if (barrierIndex < minIndex) {
+                violations.add("barrierIndex=%d precedes acknowledgedIndex=%d".formatted(barrierIndex, minIndex));
+            }
+        });
+    }
+
+    private CompletableFuture<?> appendEntry(ReplicatedLog log) {
+        Bytes entry = TestGroup.createEntry(--entrySeed, entrySeed % 40 == 0 ? 700_000 : 200);
+        return log.append(entry).thenAccept(result -> {
+            long index = Long.parseLong(result.toUtf8());
+            recordCommit(index, entry);
+            acknowledgedIndex.accumulateAndGet(index, Math::max);
+        });
     }
 
     private void recordCommit(long index, Bytes entry) {
