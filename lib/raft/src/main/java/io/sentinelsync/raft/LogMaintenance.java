@@ -1,10 +1,11 @@
 package io.sentinelsync.raft;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,9 @@ final class LogMaintenance {
 
     /** The log that is kept for an absent member, so that a restart does not cost it a snapshot. */
     private static final long MAX_RETAINED_BYTES = 512L << 20;
+
+    /** A purge waits behind the queued entries, so one segment at a time would not keep up with a snapshot. */
+    private static final int MAX_OPEN_SEGMENT_COUNT = 32;
 
     private final LeaderWatchdog watchdog = new LeaderWatchdog();
     private volatile long logBytes;
@@ -117,25 +121,29 @@ final class LogMaintenance {
      * freeing a file's pages and blocks takes milliseconds. The kernel frees them at the last close, so this thread keeps
      * each file open until Ratis has unlinked it.
      */
-    @SuppressWarnings("try") // The channel is only held open.
     private static void deleteSegments(RatisMember member, NavigableMap<Long, Path> segments, long maxIndex)
             throws IOException {
-        for (Map.Entry<Long, Path> segment : segments.entrySet()) {
-            Long nextFirstIndex = segments.higherKey(segment.getKey());
-            if (nextFirstIndex == null || nextFirstIndex - 1 > maxIndex || !member.isRunning()) {
-                return;
-            }
-            try (FileChannel ignored = FileChannel.open(segment.getValue())) {
+        // The last segment that starts at or below maxIndex + 1 has entries after maxIndex, or is still open.
+        List<Long> firstIndexes =
+                List.copyOf(segments.headMap(maxIndex + 1, true).keySet());
+        for (int start = 0; start < firstIndexes.size() - 1 && member.isRunning(); start += MAX_OPEN_SEGMENT_COUNT) {
+            long keptIndex = firstIndexes.get(Math.min(start + MAX_OPEN_SEGMENT_COUNT, firstIndexes.size() - 1));
+            try (Closer files = Closer.create()) {
+                for (Path file :
+                        segments.subMap(firstIndexes.get(start), keptIndex).values()) {
+                    try {
+                        files.register(FileChannel.open(file));
+                    } catch (IOException e) {
+                        LOG.debug("Ratis frees file={} itself, because it cannot be opened", file, e);
+                    }
+                }
                 member.getDivision()
                         .getRaftLog()
-                        .purge(nextFirstIndex - 1)
+                        .purge(keptIndex - 1)
                         .copy()
                         // Ratis never completes a purge that is queued when the log closes.
-                        .completeOnTimeout(nextFirstIndex - 1, 1, TimeUnit.SECONDS)
+                        .completeOnTimeout(keptIndex - 1, 1, TimeUnit.SECONDS)
                         .join();
-            } catch (NoSuchFileException e) {
-                // Ratis renamed or deleted the file after the listing. The next purge lists the segments again.
-                return;
             }
         }
     }

@@ -122,9 +122,9 @@ class RatisInternalsTest {
         }
     }
 
-    /** {@link ClosedSegmentReader} parses the files, and {@link LogMaintenance} deletes them one at a time. */
+    /** {@link ClosedSegmentReader} parses the files, and {@link LogMaintenance} predicts which of them a purge deletes. */
     @Test
-    void segmentsHaveTheExpectedFormatAndArePurgedSingly() throws IOException {
+    void segmentsHaveTheExpectedFormatAndArePurgedAtTheirLastIndex() throws IOException {
         try (var group = new TestGroup(directory, 1)) {
             group.getNode(0).state().purgeHold = 0;
             long lastIndex = group.commitEntries(5, 4 << 20);

@@ -57,6 +57,23 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void purgesExactlyTheReleasedSegmentsInSeveralBatches() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            TestGroup.Node node = group.getNode(0);
+            node.state().purgeHold = 0;
+            long releasedIndex = group.commitEntries(36, 8 << 20);
+            group.commitEntries(2, 8 << 20);
+            // The entry at releasedIndex stays in the log.
+            long keptIndex = group.listSegments(0).floorKey(releasedIndex);
+
+            node.state().purgeHold = releasedIndex;
+
+            await().atMost(TestGroup.TIMEOUT).until(() -> group.listSegments(0).firstKey() >= keptIndex);
+            assertThat(node.log().getFirstIndex()).isEqualTo(keptIndex);
+        }
+    }
+
+    @Test
     void keepsAcknowledgedEntriesAcrossLeaderFailures() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             for (int round = 0; round < 3; round++) {
