@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.sentinelsync</groupId>
+      <artifactId>sentinel-sync-rules</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.sentinelsync</groupId>
       <artifactId>sentinel-sync-raft</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of the admin API. Each request goes to the first node that answers a probe. */
 public final class AdminClient {
+    /** A node plans a deployment by reading the source, and repeats that during a failover. */
+    public static final Duration DEPLOYMENT_TIMEOUT = Duration.ofMinutes(2);
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final long PROBE_STAGGER_MILLIS = 200;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
@@ -112,12 +115,12 @@ public final class AdminClient {
     /**
      * Deploys rules and returns {@code {streamId, version, changed, warnings}}.
      *
-     * @param options any of fileName, audience, manual, migrationSeconds and retireAfterSeconds
+     * @param options any of fileName, audience, migrate, manual, migrationSeconds and retireAfterSeconds
      */
     public JsonNode deployRules(String ruleSet, String rulesText, Map<String, ?> options) {
         Map<String, Object> body = new HashMap<>(options);
         body.put("rules", rulesText);
-        return sendRequest("PUT", formatPath("rule-sets", ruleSet), body);
+        return sendRequest("PUT", formatPath("rule-sets", ruleSet), body, DEPLOYMENT_TIMEOUT);
     }
 
     /**
@@ -126,7 +129,7 @@ public final class AdminClient {
      * @param command {@code action} (confirm, set, pause, resume, rollback, abort or finish), {@code percent} for set, and optionally {@code migrationSeconds}
      */
     public void controlMigration(String ruleSet, Map<String, ?> command) {
-        sendRequest("POST", formatPath("rule-sets", ruleSet, "migration"), command);
+        sendRequest("POST", formatPath("rule-sets", ruleSet, "migration"), command, DEPLOYMENT_TIMEOUT);
     }
 
     public void deleteRuleSet(String ruleSet) {

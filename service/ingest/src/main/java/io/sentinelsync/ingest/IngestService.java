@@ -14,6 +14,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.DiskBudget;
@@ -36,7 +37,6 @@ import io.sentinelsync.ingest.spool.SpoolDirectory;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelClient;
@@ -126,7 +126,7 @@ public final class IngestService implements AutoCloseable {
     }
 
     /** Returns what opens the cursors of one leader of {@code streamId}. Opening a cursor blocks on the source. */
-    public CursorRouter createRouter(StreamId streamId, CollectionFilter filter) {
+    public CursorRouter createRouter(StreamId streamId, StreamId rulesId, CollectionFilter filter) {
         var direct = new CursorRouter.DirectSource() {
             @Override
             public CompletableFuture<?> prepareCollections() {
@@ -146,7 +146,7 @@ public final class IngestService implements AutoCloseable {
                         () -> SentinelDocument.parse(source.readSentinel()), Runnable::run);
             }
         };
-        return new CursorRouter(streamId, direct, environment);
+        return new CursorRouter(streamId, rulesId, direct, environment);
     }
 
     /** Lets the peers copy the events that only this spool holds, and writes the recorded ones to its files. */
@@ -213,9 +213,11 @@ public final class IngestService implements AutoCloseable {
         Map<StreamId, StreamFilter> previous = streamFilters;
         Map<StreamId, StreamFilter> compiled = new TreeMap<>();
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
-            Optional.ofNullable(previous.get(stream.id()))
-                    .or(() -> compileFilter(stream))
-                    .ifPresent(filter -> compiled.put(stream.id(), filter));
+            for (StreamRules rules : stream.listRules()) {
+                Optional.ofNullable(previous.get(rules.id()))
+                        .or(() -> compileFilter(stream, rules))
+                        .ifPresent(filter -> compiled.put(rules.id(), filter));
+            }
         }
         streamFilters = ImmutableMap.copyOf(compiled);
         RunningSpool current = running;
@@ -239,10 +241,11 @@ public final class IngestService implements AutoCloseable {
     }
 
     /** Rules that do not compile stop only their own stream, whose leader reports the error. */
-    private Optional<StreamFilter> compileFilter(StreamRecord stream) {
+    private Optional<StreamFilter> compileFilter(StreamRecord stream, StreamRules streamRules) {
         try {
-            SyncRules rules = RulesCompiler.compileRules(stream.rulesText(), stream.ruleSet(), settings.database());
+            SyncRules rules = stream.compileRules(streamRules, settings.database());
             return Optional.of(new StreamFilter(
+                    stream.id(),
                     CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()),
                     (collection, document) -> isSourceRefused || rules.mayYieldRows(collection, document)));
         } catch (ServiceException e) {

@@ -7,6 +7,10 @@ public enum ReplicatorError implements ErrorCode {
     FIRST_SNAPSHOT,
     SNAPSHOT_COMPLETED,
     RESNAPSHOT_REQUESTED,
+    /** The stream scans the collections that a change of its rules affects. */
+    RULES_CHANGED,
+    /** The log names rules that the metadata has dropped, because it has lost the entries that replaced them. */
+    RULES_CHANGE_LOST,
     /** A re-snapshot's leader stopped before it had stored the event, and a later re-snapshot has replaced the cause. */
     RESNAPSHOT_CAUSE_LOST,
     /** The source accepted the resume token but did not repeat the events that the stream had applied. */

@@ -8,7 +8,7 @@ import org.bson.BsonDocument;
 /**
  * A compiled rules file. Immutable and thread-safe.
  *
- * <p>Bucket names are a pure function of the rules text, and are unique within one compiled file only. They contain no
+ * <p>Bucket names are a pure function of the rules text and of a stream's renamed prefixes, and are unique within one compiled file only. They contain no
  * version, so a caller that serves several versions must qualify them.
  */
 public interface SyncRules {

@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.node.ClusterNode;
 import io.sentinelsync.control.migration.EmptySourceCheck;
 import io.sentinelsync.control.migration.MigrationController;
 import io.sentinelsync.control.migration.RuleSets;
+import io.sentinelsync.control.migration.SourceDeploymentPlanner;
 import io.sentinelsync.control.migration.StreamComparison;
 import io.sentinelsync.control.migration.UserSampler;
 import io.sentinelsync.control.status.HealthMonitor;
@@ -155,6 +156,13 @@ public final class ServiceNode implements AutoCloseable {
                         cluster.getMetadata(),
                         cluster.getEventLog(),
                         userSampler::sampleUsers,
+                        new SourceDeploymentPlanner(
+                                cluster,
+                                source,
+                                feeds,
+                                buckets,
+                                config.source().database(),
+                                config.replicator().scanBytesPerSecond()),
                         config.source().database()),
                 status,
                 sentinel);

@@ -28,8 +28,8 @@ public interface Source extends SentinelStore, AutoCloseable {
     ChangeCursor openSharedCursor(
             StreamId readerId, int readerIndex, CollectionFilter filter, @Nullable ResumeToken resumeAfter);
 
-    /** Checks the source and the selected collections as {@link #openCursor} does. */
-    void checkCollections(CollectionFilter filter);
+    /** Checks the source and the selected collections as {@link #openCursor} does, and returns those that exist. */
+    List<String> checkCollections(CollectionFilter filter);
 
     /**
      * Reads the sentinel and then, on the same server, the selected collections that exist. Fails as MISCONFIGURED if

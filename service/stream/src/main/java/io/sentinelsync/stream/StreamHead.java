@@ -13,9 +13,19 @@ import io.sentinelsync.core.Codec;
  * @param state SNAPSHOTTING, RESNAPSHOTTING, STREAMING, or RETIRED once the log is sealed. STALLED is not logged
  */
 public record StreamHead(
-        LogPosition position, long lastOpId, long checkpointId, long checkpointIndex, StreamState state) {
+        LogPosition position,
+        long lastOpId,
+        long checkpointId,
+        long checkpointIndex,
+        StreamState state,
+        RulesRevisions rules) {
     public static final StreamHead INITIAL = new StreamHead(LogPosition.START, 0, 0, 0, StreamState.SNAPSHOTTING);
     public static final Codec<StreamHead> CODEC = new Codec<>(StreamHead::writeTo, StreamHead::readFrom);
+
+    /** Creates the head of a stream whose rules have never changed in place. */
+    public StreamHead(LogPosition position, long lastOpId, long checkpointId, long checkpointIndex, StreamState state) {
+        this(position, lastOpId, checkpointId, checkpointIndex, state, RulesRevisions.INITIAL);
+    }
 
     public boolean hasIncompleteSnapshot() {
         return state == StreamState.SNAPSHOTTING || state == StreamState.RESNAPSHOTTING;
@@ -23,15 +33,16 @@ public record StreamHead(
 
     public void writeTo(BinaryWriter writer) {
         position.writeTo(writer);
-        state.writeTo(writer.writeLong(lastOpId).writeLong(checkpointId).writeVarLong(checkpointIndex));
+        rules.writeWithState(
+                state, writer.writeLong(lastOpId).writeLong(checkpointId).writeVarLong(checkpointIndex));
     }
 
     public static StreamHead readFrom(BinaryReader reader) {
-        return new StreamHead(
-                LogPosition.readFrom(reader),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readVarLong(),
-                StreamState.readFrom(reader));
+        LogPosition position = LogPosition.readFrom(reader);
+        long lastOpId = reader.readLong();
+        long checkpointId = reader.readLong();
+        long checkpointIndex = reader.readVarLong();
+        RulesRevisions.WithState last = RulesRevisions.readWithState(reader);
+        return new StreamHead(position, lastOpId, checkpointId, checkpointIndex, last.state(), last.revisions());
     }
 }

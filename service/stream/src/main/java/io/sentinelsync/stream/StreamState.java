@@ -1,7 +1,6 @@
 package io.sentinelsync.stream;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import java.util.Locale;
 
@@ -17,12 +16,12 @@ public enum StreamState {
 
     /** Writes the ordinal, so the declaration order is part of the log format. */
     @SuppressWarnings("EnumOrdinal")
-    public void writeTo(BinaryWriter writer) {
+    void writeTo(BinaryWriter writer) {
         writer.writeByte(ordinal());
     }
 
-    public static StreamState readFrom(BinaryReader reader) {
-        return VALUES[reader.readByte()];
+    static StreamState fromCode(int code) {
+        return VALUES[code];
     }
 
     @JsonValue

@@ -26,7 +26,7 @@ class ArchitectureTest {
             .put("rocksdb", "")
             .put("rules", "")
             .put("source", "")
-            .put("cluster", "rpc raft")
+            .put("cluster", "rpc raft rules")
             .put("stream", "rpc raft cluster")
             .put("sentinel", "rpc source cluster")
             .put("ingest", "rpc raft rules source cluster sentinel")

@@ -3,14 +3,15 @@ package io.sentinelsync.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.gateway.sync.BucketResolver;
 import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexRecords;
@@ -40,6 +41,7 @@ import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import java.io.IOException;
@@ -98,7 +100,8 @@ class StoredEncodingTest {
                 5,
                 6,
                 7,
-                new ResumePosition(new ResumeToken(data), new SentinelId(8, 9, 10), 11, 12));
+                new ResumePosition(new ResumeToken(data), new SentinelId(8, 9, 10), 11, 12),
+                RulesRevisions.INITIAL);
         var entry = new LogEntry(
                 13,
                 progress,
@@ -143,13 +146,33 @@ class StoredEncodingTest {
     }
 
     @Test
+    void encodesSameRevisionsOfRules() throws IOException {
+        var revisions = new RulesRevisions(2, 1);
+        var state = new AppliedState(
+                new StreamHead(new LogPosition(3, 4), 5, 6, 7, StreamState.RESNAPSHOTTING, revisions),
+                new StreamProgress(StreamState.RESNAPSHOTTING, 5, 6, 8, 0, 9, 10, 0, null, revisions));
+        var rules = new StreamRules(new StreamId(11), 2, 3, "text", Map.of("jobs|0", "jobs|1"));
+        StreamRecord stream = new StreamRecord(new StreamId(12), "default", 1, "first", false)
+                .withHistory(
+                        new RulesHistory(List.of(rules), "previous", new RulesHistory.HeldRules("held", "reason")));
+
+        assertThat(StreamHead.CODEC.decode(StreamHead.CODEC.encode(state.head())))
+                .isEqualTo(state.head());
+        assertThat(Json.decode(Json.encode(stream), StreamRecord.class)).isEqualTo(stream);
+        StoredSamples.assertLinesUnchanged(
+                "rules-revisions.txt",
+                List.of(
+                        "appliedState " + state.toIndexChange(),
+                        "stream " + Json.encode(stream).toUtf8()));
+    }
+
+    @Test
     void refusesStreamWithLaterBucketFormat() {
         Function<String, StreamRecord> decoder = json -> Json.decode(Bytes.fromUtf8(json), StreamRecord.class);
 
-        assertThat(decoder.apply("{\"id\":\"a\"}").checkBucketFormat().bucketFormatVersion())
-                .isEqualTo(1);
-        assertThatThrownBy(() ->
-                        BucketResolver.compileRules(decoder.apply("{\"id\":\"a\",\"bucketFormatVersion\":2}"), "app"))
+        assertThat(decoder.apply("{\"id\":\"a\"}").bucketFormatVersion()).isEqualTo(1);
+        StreamRecord later = decoder.apply("{\"id\":\"a\",\"bucketFormatVersion\":2}");
+        assertThatThrownBy(() -> later.compileRules(later.getLatestRules(), "app"))
                 .matches(failure -> ServiceException.hasCode(failure, CoreError.UNKNOWN_FORMAT_VERSION));
     }
 

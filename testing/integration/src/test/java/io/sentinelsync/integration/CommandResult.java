@@ -39,7 +39,7 @@ public record CommandResult(int exitCode, String output) {
         return runProcess(createCommand(arguments)).getOutput(0);
     }
 
-    static String runFailingCommand(String arguments) throws IOException {
+    public static String runFailingCommand(String arguments) throws IOException {
         return runProcess(createCommand(arguments)).getOutput(1);
     }
 

@@ -83,6 +83,32 @@ class DeploymentIT {
         Optional.ofNullable(tablet).ifPresent(SdkTablet::close);
     }
 
+    /** The added lookup is first, so the compiler renumbers the stored one. */
+    @Test
+    @Order(0)
+    void addsLookupInPlaceAndKeepsTheStoredOne() throws IOException {
+        String siteOperations = "SELECT bucket || ' ' || op_id FROM ps_oplog WHERE row_type = 'sites' ORDER BY op_id";
+        List<String> initialOperations = tablet.queryValues(siteOperations);
+        database.getCollection("depots").insertOne(new Document("_id", "north").append("keeper", "ana"));
+        database.getCollection("tools").insertOne(new Document("_id", "wrench").append("depot", "north"));
+        Path file = Files.writeString(
+                directory.resolve("rules.yaml"), FieldOpsExample.readRules().replace("streams:\n", """
+                streams:
+                  tools:
+                    auto_subscribe: true
+                    query: SELECT _id AS id FROM tools WHERE depot IN (SELECT _id FROM depots WHERE keeper = auth.user_id())
+                """));
+
+        assertThat(runCommand("rules deploy %s --directory %s".formatted(file, directory)))
+                .contains("Plan: in place", "scans only collections=[depots, tools]");
+        tablet.waitForValues("SELECT row_id FROM ps_oplog WHERE row_type = 'tools'", "wrench");
+        assertThat(tablet.queryValues(siteOperations)).isNotEmpty().isEqualTo(initialOperations);
+
+        runCommand(formatMigrate("rollback"));
+        tablet.waitForValues("SELECT row_id FROM ps_oplog WHERE row_type = 'tools'");
+        FieldOpsExample.confirmNotesEdit(tablet, "after the rollback");
+    }
+
     @Test
     @Order(1)
     void holdsMisspelledRulesUntilConfirmed() throws IOException {

@@ -13,13 +13,20 @@ enum Defect {
     WORKER_HIDES_STALE_READ,
     WORKER_USES_RULES_OF_FIRST_STREAM,
     WORKER_REUSES_EARLIER_READ,
+    WORKER_KEEPS_FIRST_RULES,
+    RULES_CHANGE_HAS_NO_SCOPE,
     SPOOL_OMITS_EVENT,
+    SPOOL_KEEPS_FIRST_RULES,
     SPOOL_CLAIMS_WIDER_COVERAGE,
     CHANGEOVER_IS_NOT_VERIFIED,
     REOPEN_IS_NOT_REPORTED;
 
     boolean changesEntries() {
         return this == TOKEN_SAVED_BEFORE_EVENTS || this == MISSING_REMOVE;
+    }
+
+    boolean needsRulesChanges() {
+        return this == WORKER_KEEPS_FIRST_RULES || this == RULES_CHANGE_HAS_NO_SCOPE || this == SPOOL_KEEPS_FIRST_RULES;
     }
 
     boolean needsSpools() {

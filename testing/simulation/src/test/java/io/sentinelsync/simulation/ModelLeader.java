@@ -16,6 +16,7 @@ import io.sentinelsync.replicator.protocol.ChunkRequest;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedDocument;
 import io.sentinelsync.replicator.protocol.KeyProbe;
+import io.sentinelsync.replicator.protocol.RulesChange;
 import io.sentinelsync.replicator.protocol.StreamEffects;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
@@ -47,6 +48,7 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     private final Simulation simulation;
     private final EventLoop loop;
     private final ModelStream stream;
+    private final ModelRules rules;
     private final ModelProcess process;
     private final CursorRouter router;
     private final ScanClient scans;
@@ -65,12 +67,14 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
         this.stream = stream;
         loop = simulation.loop;
         process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
-        router = new CursorRouter(stream.id, this, process);
+        rules = stream.revisions.get(Math.max(
+                stream.oldestKnownRevision, stream.getProgress().rules().applied()));
+        router = new CursorRouter(stream.id, rules.id(), this, process);
         electedAtSequence = simulation.source.getLastCommit().sequence;
         probeRandom = new SplittableRandom(loop.getNanos());
         lastEntryHash = stream.getState().head().position().hash();
-        scans = new ScanClient(stream.id, process);
-        evaluator = stream.evaluator;
+        scans = new ScanClient(rules.id(), process);
+        evaluator = rules.createEvaluator(simulation.metadata);
         protocol = new StreamProtocol(
                 stream.id,
                 Simulation.RULE_SET,
@@ -81,6 +85,9 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
                 loop.getRandom(),
                 this,
                 loop.getNanos());
+        if (rules.revision() != stream.getProgress().rules().applied()) {
+            protocol.replaceUnknownRules(rules.revision(), loop.getNanos());
+        }
         sendToLeader(this::handlePeriodicTimer);
     }
 
@@ -121,7 +128,7 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     @Override
     public CompletableFuture<AsyncCursor> openCursor(ResumeToken token) {
         stream.directCursorCount++;
-        return process.openSourceCursor(stream.collections, token, opened -> cursor = opened);
+        return process.openSourceCursor(rules.collections(), token, opened -> cursor = opened);
     }
 
     @Override
@@ -168,7 +175,7 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     @Override
     public void pollCollections(long pollId, Set<String> knownNames) {
         callSource(
-                () -> simulation.source.pollCollections(stream.collections, knownNames),
+                () -> simulation.source.pollCollections(rules.collections(), knownNames),
                 (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
                 (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
     }
@@ -251,6 +258,14 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
                 protocol.observeRuleSet(0, other.getProgress().checkpointId());
             }
         }
+        ModelRules latest = stream.getLatestRules();
+        if (latest.revision() > rules.revision() && loop.drawChance(0.5)) {
+            protocol.requestRulesChange(new RulesChange(
+                    latest.revision(),
+                    latest.revision() + 1,
+                    collection -> rules.differsIn(latest, collection)
+                            && simulation.defect != Defect.RULES_CHANGE_HAS_NO_SCOPE));
+        }
         protocol.onTimer(nowNanos);
         if (!simulation.spools.isEmpty() && loop.drawChance(0.1)) {
             ResumePosition committed = stream.getProgress().position();
@@ -309,7 +324,8 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
         sendToLeader(isAccepted ? protocol::onEntryCommitted : nowNanos -> restartLeader());
     }
 
-    private void restartLeader() {
+    @Override
+    public void restartLeader() {
         crashLeader();
         if (stream.getLeader().equals(this)) {
             stream.electLeader();
@@ -329,7 +345,7 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
         }
         List<ChunkComparison.Difference> differences = new ArrayList<>(page.differences());
         differences.removeIf(difference -> difference.previous() != null && difference.current() != null);
-        return new ChunkComparison.Page(differences, page.end(), page.hasDocuments());
+        return new ChunkComparison.Page(differences, page.end());
     }
 
     private Bytes introduceDefect(LogEntry entry) {

@@ -1,22 +1,20 @@
 package io.sentinelsync.simulation;
 
+import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.ingest.protocol.StreamFilter;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.StreamProgress;
-import io.sentinelsync.replicator.protocol.DocumentEvaluator;
-import io.sentinelsync.rules.BucketRow;
-import io.sentinelsync.rules.DocumentRejectedException;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CollectionFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -26,10 +24,10 @@ import java.util.TreeMap;
  */
 final class ModelStream implements IndexReader {
     final StreamId id;
-    final int ownerMask;
-    final CollectionFilter collections;
+    /** Every revision that was deployed, by its number. */
+    final List<ModelRules> revisions = new ArrayList<>();
+
     final PromiseChecker checker;
-    final DocumentEvaluator evaluator;
     final List<Reason> events = new ArrayList<>();
     final List<LogEntry> entries = new ArrayList<>();
 
@@ -44,21 +42,36 @@ final class ModelStream implements IndexReader {
 
     int compressedEntryCount;
 
+    /** The metadata drops the revisions before this one, even if the log has lost their successors. */
+    int oldestKnownRevision;
+
     ModelStream(Simulation simulation, int ownerMask, CollectionFilter collections) {
-        this.collections = collections;
         this.simulation = simulation;
-        this.ownerMask = ownerMask;
         id = StreamId.generate(simulation.loop.getRandom());
-        checker = new PromiseChecker(simulation.source, ownerMask, collections::matchesCollection);
-        evaluator = new DocumentEvaluator(
-                this::evaluateRules, simulation.metadata::getLocalEpoch, simulation.metadata::getLatestEpoch);
+        revisions.add(new ModelRules(id, 0, collections, ownerMask, Map.of()));
+        checker = new PromiseChecker(simulation.source, revisions);
     }
 
-    StreamFilter getFilter() {
-        return new StreamFilter(collections, (collection, encoded) -> {
-            ModelDocument document = ModelDocument.decode(encoded);
-            return document.isInvalid() || (document.ownerMask() & ownerMask) != 0;
-        });
+    /** Returns the revisions that the metadata has. Those before the last checkpoint's are dropped at once. */
+    List<ModelRules> listRules() {
+        return revisions.subList(
+                Math.max(oldestKnownRevision, state.head().rules().published()), revisions.size());
+    }
+
+    ModelRules getLatestRules() {
+        return Iterables.getLast(revisions);
+    }
+
+    /** Deploys a change in place. The leader and each spool learn of it after their own delays. */
+    void changeRules(CollectionFilter collections, Map<String, Integer> masksByCollection) {
+        revisions.add(new ModelRules(
+                StreamId.generate(simulation.loop.getRandom()),
+                revisions.size(),
+                collections,
+                getLatestRules().ownerMask(),
+                masksByCollection));
+        simulation.spools.forEach(
+                spool -> simulation.loop.scheduleTask(simulation.loop.drawDuration(500), spool::sendMetadata));
     }
 
     AppliedState getState() {
@@ -98,10 +111,15 @@ final class ModelStream implements IndexReader {
             return false;
         }
         entry.indexChanges().forEach(change -> index.compute(change.key(), (key, previous) -> change.value()));
+        boolean dropsRules =
+                !next.head().rules().isChanging() && state.head().rules().isChanging();
         state = next;
+        if (dropsRules) {
+            simulation.spools.forEach(ModelSpool::sendMetadata);
+        }
         entries.add(entry);
         compressedEntryCount += encoded.equals(entry.encode()) ? 0 : 1;
-        checker.checkEntry(entry.toFeedEntry(next.head()), next.progress().resnapshotCount());
+        checker.checkEntry(entry.toFeedEntry(next.head()), next.progress());
         return true;
     }
 
@@ -117,14 +135,6 @@ final class ModelStream implements IndexReader {
                 .limit(maxCount)
                 .forEach(entry -> range.put(entry.getKey(), entry.getValue()));
         return range;
-    }
-
-    private List<BucketRow> evaluateRules(String collection, Bytes encoded) {
-        ModelDocument document = ModelDocument.decode(encoded);
-        if (document.isInvalid()) {
-            throw new DocumentRejectedException("The document is invalid.", new IllegalArgumentException());
-        }
-        return document.toRows(collection, ownerMask);
     }
 
     private void sendRequest(Stamp.CheckpointRequest request) {

@@ -22,8 +22,10 @@ import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -44,6 +46,10 @@ final class ModelWorker implements ScanWorker.ChunkSource {
     long filteredReadCount;
     long sentDocumentCount;
     boolean isCutOffFromSource;
+    /** The last revision of any stream's rules in this node's metadata. */
+    int lastKnownRevision = Integer.MAX_VALUE;
+
+    final Set<String> scannedCollections = new HashSet<>();
 
     /** Replaces what this worker reads from the source. */
     UnaryOperator<Chunk> chunkTransform = chunk -> chunk;
@@ -101,6 +107,7 @@ final class ModelWorker implements ScanWorker.ChunkSource {
     public CompletableFuture<Chunk> readChunk(
             List<StreamId> streams, PendingRange range, int maxDocumentCount, boolean allowsFilter) {
         reads.add(streams);
+        scannedCollections.add(range.collection());
         filteredReadCount += allowsFilter ? 1 : 0;
         ModelProcess reader = process;
         return reader.callSource(() -> {
@@ -117,10 +124,14 @@ final class ModelWorker implements ScanWorker.ChunkSource {
     public CompletableFuture<EncodedChunk> evaluateChunk(StreamId streamId, String collection, Chunk chunk) {
         StreamId ownerId = firstStreams.getOrDefault(chunk, streamId);
         return simulation.streams.stream()
-                .filter(stream -> stream.id.equals(ownerId))
+                .flatMap(stream -> stream.listRules().stream()
+                        .filter(rules -> rules.id().equals(ownerId) && rules.revision() <= lastKnownRevision)
+                        .map(rules ->
+                                simulation.defect == Defect.WORKER_KEEPS_FIRST_RULES ? stream.revisions.get(0) : rules))
                 .findFirst()
-                .map(stream -> CompletableFuture.supplyAsync(
-                        () -> new EncodedChunk(collection, chunk, stream.evaluator), process.getExecutor()))
+                .map(rules -> CompletableFuture.supplyAsync(
+                        () -> new EncodedChunk(collection, chunk, rules.createEvaluator(simulation.metadata)),
+                        process.getExecutor()))
                 .orElseGet(() ->
                         failedFuture(new ServiceException(ReplicatorError.STREAM_UNAVAILABLE, "No such stream.")));
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.simulation.ModelSource.Commit;
 import io.sentinelsync.source.ChangeEvent;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Checks what a stream's feed carries against the source's true history. It uses none of the replicator's logic. */
@@ -44,14 +44,15 @@ final class PromiseChecker {
         }
     }
 
+    private record LoggedVersion(long version, int revision) {}
+
     /** A null {@code version} is a removal. */
     private record RowChange(RowId row, String version) {}
 
     private final ModelSource source;
-    private final int ownerMask;
-    private final Predicate<String> readsCollection;
+    private final List<ModelRules> revisions;
     private final Deque<Operation> unpublishedOperations = new ArrayDeque<>();
-    private final Map<RowId, Long> loggedVersions = new HashMap<>();
+    private final Map<RowId, LoggedVersion> loggedVersions = new HashMap<>();
     private final Map<RowId, String> publishedRows = new HashMap<>();
 
     /** The sentinel writes that fit each checkpoint, oldest first. After damage, several can have the same counter. */
@@ -65,11 +66,15 @@ final class PromiseChecker {
 
     private StreamHead head = StreamHead.INITIAL;
     private long resnapshotCount;
+    /** Whether the last snapshot began for new rules. It counts as a re-snapshot only once a loss joins it. */
+    private boolean isUncountedSnapshot;
+    /** The rules that the last checkpoint names. */
+    private ModelRules rules;
 
-    PromiseChecker(ModelSource source, int ownerMask, Predicate<String> readsCollection) {
-        this.readsCollection = readsCollection;
+    PromiseChecker(ModelSource source, List<ModelRules> revisions) {
+        this.revisions = revisions;
+        rules = revisions.get(0);
         this.source = source;
-        this.ownerMask = ownerMask;
     }
 
     void recordRequest(long nonce) {
@@ -89,6 +94,7 @@ final class PromiseChecker {
     boolean hasConverged() {
         return unansweredRequests.isEmpty()
                 && head.state() == StreamState.STREAMING
+                && rules.revision() == revisions.size() - 1
                 && publishedRows.equals(computeRows(source.getLastCommit()));
     }
 
@@ -100,7 +106,7 @@ final class PromiseChecker {
                 () -> "P2: the source (left) and the final checkpoint (right) are " + difference);
     }
 
-    void checkEntry(FeedEntry entry, long reportedResnapshotCount) {
+    void checkEntry(FeedEntry entry, StreamProgress progress) {
         StreamHead next = entry.head();
 
         for (Operation operation : entry.operations()) {
@@ -111,11 +117,18 @@ final class PromiseChecker {
                     operation.opId() > previousId,
                     () -> "I5: opId=%d follows id=%d".formatted(operation.opId(), previousId));
             unpublishedOperations.add(operation);
-            checkVersionOrder(operation);
+            checkVersionOrder(operation, next.rules().applied());
         }
         checkCondition(head.state() != StreamState.RETIRED, () -> "P4: an entry follows the seal");
         checkCondition(next.checkpointId() >= head.checkpointId(), () -> "P4: %s follows %s".formatted(next, head));
+        long reportedResnapshotCount = progress.resnapshotCount();
         if (!head.hasIncompleteSnapshot() && next.hasIncompleteSnapshot()) {
+            isUncountedSnapshot = next.rules().applied() != head.rules().applied() && progress.position() != null;
+            resnapshotCount += isUncountedSnapshot ? 0 : 1;
+        } else if (isUncountedSnapshot
+                && head.hasIncompleteSnapshot()
+                && (progress.position() == null || reportedResnapshotCount > resnapshotCount)) {
+            isUncountedSnapshot = false;
             resnapshotCount++;
         }
         checkCondition(
@@ -123,8 +136,13 @@ final class PromiseChecker {
                 () -> "P5: resnapshotCount=%d is reported as %d".formatted(resnapshotCount, reportedResnapshotCount));
         if (next.checkpointId() > head.checkpointId()) {
             checkCondition(!next.hasIncompleteSnapshot(), () -> "I4: %s publishes during a snapshot".formatted(next));
+            rules = revisions.get(next.rules().published());
             checkCheckpoint(next.checkpointId());
         }
+        checkCondition(
+                next.rules().published() == rules.revision()
+                        && rules.revision() >= head.rules().published(),
+                () -> "P4: the rules of %s follow those of %s".formatted(next, head));
         head = next;
         entry.requests().forEach(request -> checkAnswer(request.nonce(), request.checkpointId()));
     }
@@ -150,15 +168,17 @@ final class PromiseChecker {
                 () -> "I9: recovery is confirmed by a checkpoint from before sequence=" + sequence);
     }
 
-    /** Also holds during snapshots, where writes may be merged. Only a restore from backup brings a version back. */
-    private void checkVersionOrder(Operation operation) {
+    /** Also holds during snapshots, where writes may be merged. Only a restore from backup brings a version back, and only other rules repeat one. */
+    private void checkVersionOrder(Operation operation, int revision) {
         RowId row = RowId.fromOperation(operation);
         if (operation.kind() == Operation.Kind.PUT && !isExempt(row) && !source.wasRestored()) {
             long version = Long.parseLong(operation.data().toUtf8());
-            Long previous = loggedVersions.put(row, version);
+            LoggedVersion previous = loggedVersions.put(row, new LoggedVersion(version, revision));
             checkCondition(
-                    previous == null || version > previous,
-                    () -> "P1: version=%d of %s follows version=%d".formatted(version, row, previous));
+                    previous == null
+                            || version > previous.version()
+                            || (version == previous.version() && revision > previous.revision()),
+                    () -> "P1: version=%d of %s follows version=%d".formatted(version, row, previous.version()));
         }
     }
 
@@ -246,8 +266,8 @@ final class PromiseChecker {
 
     private Map<RowId, String> computeRows(String collection, ModelDocument document) {
         Map<RowId, String> rows = new LinkedHashMap<>();
-        if (document != null && readsCollection.test(collection)) {
-            for (BucketRow row : document.toRows(collection, ownerMask)) {
+        if (document != null) {
+            for (BucketRow row : document.toRows(collection, rules.getMask(collection))) {
                 rows.put(
                         new RowId(row.bucket(), collection, row.id()),
                         row.data().toUtf8());

@@ -6,9 +6,12 @@ import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.replicator.scan.WorkerLimits;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.RawBson;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -44,6 +47,12 @@ final class RandomScenario {
             simulation.segmentBytes = 100L << loop.getRandom().nextInt(6);
             simulation.startSpools();
         }
+    }
+
+    /** Makes the run also change rules in place, often while an earlier change is in progress. */
+    RandomScenario withRulesChanges() {
+        repeatWhileActive(loop.drawElement(List.of(1000, 4000)), this::changeRules);
+        return this;
     }
 
     Simulation runScenario() {
@@ -140,6 +149,27 @@ final class RandomScenario {
     private void editDocument() {
         writeRandomDocument(COLLECTIONS);
         loop.drawElement(simulation.streams).requestCheckpoint();
+    }
+
+    private void changeRules() {
+        ModelStream stream = loop.drawElement(simulation.streams);
+        if (loop.drawChance(0.3)) {
+            ModelRules earlier = loop.drawElement(stream.revisions);
+            stream.changeRules(earlier.collections(), earlier.masksByCollection());
+        } else {
+            Map<String, Integer> masks = new HashMap<>(stream.getLatestRules().masksByCollection());
+            masks.put(loop.drawElement(COLLECTIONS), loop.getRandom().nextInt(ModelDocument.ALL_OWNERS + 1));
+            List<String> names = COLLECTIONS.stream()
+                    .filter(collection -> loop.drawChance(0.7))
+                    .toList();
+            stream.changeRules(
+                    loop.drawChance(0.3) ? ModelSource.ALL_COLLECTIONS : CollectionFilter.of(names, List.of()), masks);
+        }
+        if (loop.drawChance(0.3)) {
+            ModelWorker worker = loop.drawElement(simulation.workers);
+            int revision = stream.getLatestRules().revision();
+            applyTemporarily(isStale -> worker.lastKnownRevision = isStale ? revision - 1 : Integer.MAX_VALUE);
+        }
     }
 
     private void injectRecoverableFault() {

@@ -30,6 +30,9 @@ class RandomSimulationTest {
             .put(Defect.COMPARISON_IGNORES_HASHES, "P2: .*")
             .put(Defect.WORKER_HIDES_STALE_READ, "P[12]: .*")
             .put(Defect.WORKER_USES_RULES_OF_FIRST_STREAM, "P[12]: .*")
+            .put(Defect.WORKER_KEEPS_FIRST_RULES, "P[12]: .*")
+            .put(Defect.RULES_CHANGE_HAS_NO_SCOPE, "P2: .*")
+            .put(Defect.SPOOL_KEEPS_FIRST_RULES, "P[12]: .*")
             .put(Defect.SPOOL_OMITS_EVENT, "P[12]: .*")
             .put(Defect.SPOOL_CLAIMS_WIDER_COVERAGE, "P[12]: .*")
             .put(Defect.CHANGEOVER_IS_NOT_VERIFIED, "P1: .*")
@@ -40,9 +43,19 @@ class RandomSimulationTest {
     @ParameterizedTest(name = "hasSpools={0}")
     @ValueSource(booleans = {false, true})
     void keepsPromisesUnderRandomFaults(boolean hasSpools) {
-        List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        runSeeds(SEED_COUNT, hasSpools, false);
+    }
+
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesWhileRulesChangeInPlace(boolean hasSpools) {
+        runSeeds(Math.max(1, SEED_COUNT / 4), hasSpools, true);
+    }
+
+    private static void runSeeds(long seedCount, boolean hasSpools, boolean changesRules) {
+        List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
-                .mapToObj(seed -> runSeed(seed, Defect.NONE, hasSpools))
+                .mapToObj(seed -> runSeed(seed, Defect.NONE, hasSpools, changesRules))
                 .flatMap(Optional::stream)
                 .toList();
 
@@ -62,7 +75,7 @@ class RandomSimulationTest {
             names = {"NONE", "REOPEN_IS_NOT_REPORTED", "WORKER_REUSES_EARLIER_READ"})
     void findsIntroducedDefect(Defect defect) {
         Optional<Failure> failure = LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
-                .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools()))
+                .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools(), defect.needsRulesChanges()))
                 .flatMap(Optional::stream)
                 .findFirst();
 
@@ -86,8 +99,9 @@ class RandomSimulationTest {
                 .head();
     }
 
-    private static Optional<Failure> runSeed(long seed, Defect defect, boolean hasSpools) {
-        return Optional.ofNullable(catchThrowable(new RandomScenario(seed, defect, hasSpools)::runScenario))
+    private static Optional<Failure> runSeed(long seed, Defect defect, boolean hasSpools, boolean changesRules) {
+        var scenario = new RandomScenario(seed, defect, hasSpools);
+        return Optional.ofNullable(catchThrowable((changesRules ? scenario.withRulesChanges() : scenario)::runScenario))
                 .map(cause -> new Failure(seed, cause));
     }
 }

@@ -1,7 +1,5 @@
 package io.sentinelsync.simulation;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.StreamFilter;
@@ -13,6 +11,7 @@ import io.sentinelsync.source.CollectionFilter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -74,8 +73,14 @@ final class Simulation {
     }
 
     Map<StreamId, StreamFilter> listStreamFilters() {
-        return ImmutableMap.copyOf(
-                Maps.transformValues(Maps.uniqueIndex(streams, stream -> stream.id), ModelStream::getFilter));
+        Map<StreamId, StreamFilter> filters = new LinkedHashMap<>();
+        for (ModelStream stream : streams) {
+            for (ModelRules rules : stream.listRules()) {
+                ModelRules compiled = defect == Defect.SPOOL_KEEPS_FIRST_RULES ? stream.revisions.get(0) : rules;
+                filters.put(rules.id(), compiled.createFilter(stream.id));
+            }
+        }
+        return filters;
     }
 
     ModelStream addStream(int ownerMask) {

@@ -36,7 +36,7 @@ public final class RulesCommand {
                                 "confirm: accept the loss of rows or of users for which the deployment is held",
                                 "set: move users until --percent use the new version",
                                 "pause, resume: stop or continue moving users",
-                                "rollback: move all users back and keep the new version",
+                                "rollback: move all users back and keep the new version, or undo the last change in place",
                                 "abort: move all users back, delete the new version, and undo a change of audience or required claim",
                                 "finish: move all users and retire the old version; refused after a rollback"
                             })
@@ -57,7 +57,8 @@ public final class RulesCommand {
         JsonNode result = client.sendRequest(
                 "POST",
                 AdminClient.formatPath("rule-sets", name, "migration"),
-                new MigrationCommand(action, percent, convertToSeconds(migrationTime)));
+                new MigrationCommand(action, percent, convertToSeconds(migrationTime)),
+                AdminClient.DEPLOYMENT_TIMEOUT);
         // A node of an earlier release sends no message.
         System.out.println(result.path("message").asText("Rule set %s: Applied %s.".formatted(name, action)));
         return printOutcome(result);

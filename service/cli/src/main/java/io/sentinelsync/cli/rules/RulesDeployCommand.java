@@ -5,8 +5,10 @@ import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.cli.options.InputFiles;
 import io.sentinelsync.cli.status.StatusCommand;
+import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.RuleSets;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +23,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "deploy",
-        description = "Builds a stream for FILE beside the current one, moves tablets to it and retires the old one.")
+        description =
+                "Prints a plan and deploys FILE: in place if the change is small, and otherwise by a migration to a new stream.")
 final class RulesDeployCommand implements Callable<Integer> {
     private static final long POLL_INTERVAL_MILLIS = 1000;
     private static final int MAX_STALLED_POLLS = 30;
@@ -51,6 +54,14 @@ final class RulesDeployCommand implements Callable<Integer> {
             paramLabel = "NAME=VALUE",
             description = "A claim that tokens need too, so that rule sets can share an audience. '' removes it.")
     private @Nullable String requiredClaim;
+
+    @Option(names = "--dry-run", description = "Prints the plan and deploys nothing.")
+    private boolean isDryRun;
+
+    @Option(
+            names = "--migrate",
+            description = "Migrates even if the change is small, as --manual, --migrate-over and --retire-after do.")
+    private boolean migrates;
 
     @Option(names = "--manual", description = "Moves no tablet until `rules migrate` says so.")
     private boolean isManual;
@@ -86,9 +97,24 @@ final class RulesDeployCommand implements Callable<Integer> {
                 isManual,
                 acceptsRowLoss,
                 RulesCommand.convertToSeconds(migrationTime),
-                RulesCommand.convertToSeconds(retireDelay));
+                RulesCommand.convertToSeconds(retireDelay),
+                migrates);
         String name = RulesCommand.resolveRuleSet(client, ruleSet);
-        JsonNode result = client.sendRequest("PUT", AdminClient.formatPath("rule-sets", name), request);
+        try {
+            JsonNode plan = client.sendRequest(
+                    "POST", AdminClient.formatPath("rule-sets", name, "plan"), request, AdminClient.DEPLOYMENT_TIMEOUT);
+            PlanFormat.formatPlan(plan).forEach(System.out::println);
+            if (isDryRun) {
+                return RulesCommand.printOutcome(plan);
+            }
+        } catch (ServiceException e) {
+            // A node of an earlier release has no plans, and always migrates.
+            if (isDryRun || !ServiceException.hasCode(e, ServerError.NOT_FOUND)) {
+                throw e;
+            }
+        }
+        JsonNode result = client.sendRequest(
+                "PUT", AdminClient.formatPath("rule-sets", name), request, AdminClient.DEPLOYMENT_TIMEOUT);
         result.path("warnings").forEach(warning -> System.err.println("warning: " + warning.asText()));
         boolean isChanged = result.path("changed").asBoolean();
         System.out.printf(
@@ -102,13 +128,16 @@ final class RulesDeployCommand implements Callable<Integer> {
         }
         int exitStatus = RulesCommand.printOutcome(result);
         // A node of an earlier release does not send streamCreated.
-        return exitStatus == 0 && result.path("streamCreated").asBoolean(isChanged) && !returnsAtOnce
-                ? printProgress(client, result.path("streamId"))
+        boolean hasProgress = result.path("streamCreated").asBoolean(isChanged)
+                || result.path("inPlace").asBoolean();
+        return exitStatus == 0 && hasProgress && !returnsAtOnce
+                ? printProgress(
+                        client, result.path("streamId"), result.path("version").asInt())
                 : exitStatus;
     }
 
-    /** Follows the stream until it serves its target share of users. Interrupting this does not affect the migration. */
-    private static int printProgress(AdminClient client, JsonNode streamId) throws InterruptedException {
+    /** Follows the stream until it serves {@code version} to its target share of users. Interrupting this does not affect the migration. */
+    private static int printProgress(AdminClient client, JsonNode streamId, int version) throws InterruptedException {
         String lastLine = "";
         for (int stalledPolls = 0; stalledPolls < MAX_STALLED_POLLS; Thread.sleep(POLL_INTERVAL_MILLIS)) {
             JsonNode streams =
@@ -135,6 +164,7 @@ final class RulesDeployCommand implements Callable<Integer> {
                 lastLine = line;
             }
             if (state.equals("streaming")
+                    && stream.path("version").asInt() >= version
                     && stream.path("percent").asDouble()
                             >= stream.at("/migration/targetPercent").asDouble()) {
                 return 0;

@@ -1,18 +1,43 @@
 package io.sentinelsync.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.runtime.CompiledRules;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One version of a rule set. Deleting the record frees the stream's log and storage on every node.
+ * One stream of a rule set. Deleting the record frees the stream's log and storage on every node.
  *
- * @param bucketFormatVersion how bucket names derive from {@code rulesText}, which every node compiles by itself
+ * @param version the version of {@code rulesText}, which are the latest rules
+ * @param bucketFormatVersion how bucket names derive from the rules, which every node compiles by itself
+ * @param history null until a deployment changes the stream in place or is held
  */
 public record StreamRecord(
-        StreamId id, String ruleSet, int version, String rulesText, boolean sealRequested, int bucketFormatVersion) {
+        StreamId id,
+        String ruleSet,
+        int version,
+        String rulesText,
+        boolean sealRequested,
+        int bucketFormatVersion,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RulesHistory history) {
     public static final MetadataTable<StreamRecord> TABLE = new MetadataTable<>("streams", StreamRecord.class);
+
     private static final int BUCKET_FORMAT_VERSION = 1;
+
+    private record CompilerInput(String text, Map<String, String> renamedPrefixes, String database) {}
+
+    /** The only cache of compiled rules. Its key is the compiler's whole input, so no entry can be stale. */
+    private static final Cache<CompilerInput, CompiledRules> COMPILED_RULES =
+            CacheBuilder.newBuilder().maximumSize(128).softValues().build();
 
     public StreamRecord {
         // The field is absent in the earliest records.
@@ -21,21 +46,66 @@ public record StreamRecord(
 
     /** Creates a stream with this release's bucket names. */
     public StreamRecord(StreamId id, String ruleSet, int version, String rulesText, boolean sealRequested) {
-        this(id, ruleSet, version, rulesText, sealRequested, BUCKET_FORMAT_VERSION);
+        this(id, ruleSet, version, rulesText, sealRequested, BUCKET_FORMAT_VERSION, null);
     }
 
-    /** Returns this record if this release derives the stream's bucket names. Other names would read as empty buckets. */
-    public StreamRecord checkBucketFormat() {
+    /** Returns the stream that has a revision with {@code rulesId}. */
+    public static Optional<StreamRecord> findByRulesId(MetadataSnapshot snapshot, StreamId rulesId) {
+        return snapshot.list(TABLE).stream()
+                .filter(stream -> stream.findRules(rulesId).isPresent())
+                .findFirst();
+    }
+
+    /** Returns the revisions that the stream's log or a checkpoint can name, in ascending order. */
+    public List<StreamRules> listRules() {
+        return history == null ? List.of(new StreamRules(id, 0, version, rulesText, Map.of())) : history.revisions();
+    }
+
+    @JsonIgnore
+    public StreamRules getLatestRules() {
+        return getHistoryOrInitial().getLatest();
+    }
+
+    public Optional<StreamRules> findRules(StreamId rulesId) {
+        return listRules().stream().filter(rules -> rules.id().equals(rulesId)).findFirst();
+    }
+
+    /** Returns nothing if this record is older than {@code revision}, or if the stream has published a later one. */
+    public Optional<StreamRules> findRevision(int revision) {
+        return listRules().stream()
+                .filter(rules -> rules.revision() == revision)
+                .findFirst();
+    }
+
+    /** Compiles one of {@link #listRules}. It refuses an unknown bucket format, whose buckets would read as empty. */
+    public CompiledRules compileRules(StreamRules rules, String database) {
         if (bucketFormatVersion != BUCKET_FORMAT_VERSION) {
             throw new ServiceException(
                     CoreError.UNKNOWN_FORMAT_VERSION,
                     "streamId=%s has bucketFormatVersion=%d; this release reads version %d. Remedy: upgrade this node."
                             .formatted(id, bucketFormatVersion, BUCKET_FORMAT_VERSION));
         }
-        return this;
+        return COMPILED_RULES
+                .asMap()
+                .computeIfAbsent(
+                        new CompilerInput(rules.text(), rules.renamedPrefixes(), database),
+                        input -> RulesCompiler.compileRules(input.text(), ruleSet, database)
+                                .renamePrefixes(input.renamedPrefixes()));
     }
 
     public StreamRecord withSealRequested() {
-        return new StreamRecord(id, ruleSet, version, rulesText, true, bucketFormatVersion);
+        return new StreamRecord(id, ruleSet, version, rulesText, true, bucketFormatVersion, history);
+    }
+
+    /** Returns {@link #history}, or the history of a stream that has never changed. */
+    @JsonIgnore
+    public RulesHistory getHistoryOrInitial() {
+        return history == null ? new RulesHistory(listRules(), null, null) : history;
+    }
+
+    public StreamRecord withHistory(RulesHistory newHistory) {
+        StreamRules latest = newHistory.getLatest();
+        return new StreamRecord(
+                id, ruleSet, latest.version(), latest.text(), sealRequested, bucketFormatVersion, newHistory);
     }
 }

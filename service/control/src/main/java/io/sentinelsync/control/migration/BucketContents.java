@@ -18,4 +18,9 @@ interface BucketContents {
 
     /** Returns a sample of each of {@code buckets}, in order. */
     List<RowSample> sampleRows(List<String> buckets);
+
+    /** Returns false if the samples count every row of {@code table}, whatever their {@code unreadCount}. */
+    default boolean hasUnreadRows(String table) {
+        return true;
+    }
 }

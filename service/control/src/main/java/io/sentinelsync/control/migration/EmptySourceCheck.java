@@ -5,7 +5,6 @@ import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.sentinel.service.DataLossCheck;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Source;
@@ -57,7 +56,7 @@ public final class EmptySourceCheck implements DataLossCheck {
     }
 
     private long countSourceDocuments(StreamRecord stream) {
-        SyncRules rules = RulesCompiler.compileRules(stream.rulesText(), stream.ruleSet(), SyncRules.ANY_DATABASE);
+        SyncRules rules = stream.compileRules(stream.getLatestRules(), SyncRules.ANY_DATABASE);
         return source
                 .listCollections(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))
                 .collections()

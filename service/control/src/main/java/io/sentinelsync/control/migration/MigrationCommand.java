@@ -6,6 +6,7 @@ import static io.sentinelsync.control.migration.RuleSetMessages.formatDeployComm
 import static java.util.Objects.requireNonNullElse;
 
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.rules.RequestContext;
 import java.util.List;
@@ -19,6 +20,16 @@ public record MigrationCommand(
     /** Returns whether this command restores an earlier token policy, for which it needs a sample of users. */
     boolean restoresTokenPolicy(RuleSetState state) {
         return "abort".equals(action) && state.policyChange() != null && state.getHeldPolicyChange() == null;
+    }
+
+    /** Returns the rules that this command deploys: held ones that it confirms, or those before a change in place. */
+    @Nullable
+    String findRulesToDeploy(RuleSetState state) {
+        RulesHistory history = state.active().getHistoryOrInitial();
+        if (history.held() != null) {
+            return "confirm".equals(action) ? history.held().text() : null;
+        }
+        return "rollback".equals(action) && state.getHeldPolicyChange() == null ? history.rollbackText() : null;
     }
 
     /** Returns the next state, or throws MIGRATION_CONFLICT. {@code users} is for {@link #restoresTokenPolicy}. */
@@ -56,6 +67,20 @@ public record MigrationCommand(
 
     private RuleSetState applyToMigration(RuleSetState state) {
         Candidate candidate = state.candidate();
+        RulesHistory history = state.active().getHistoryOrInitial();
+        if (history.held() != null) {
+            if (!"abort".equals(action) && !"rollback".equals(action)) {
+                throw state.createConflict("is held. " + history.held().reason());
+            }
+            return state.updateHistory(current -> current.withHeld(null));
+        }
+        if (history.rollbackText() != null) {
+            if (!"finish".equals(action)) {
+                throw state.createConflict("has no migration, because it was changed in place. Remedy: "
+                        + RuleSetMessages.describeNextStep(state));
+            }
+            return state.updateHistory(RulesHistory::withoutRollback);
+        }
         if (candidate == null || state.isSealing()) {
             throw state.createConflict(
                     "has no migration that can still change. Remedy: deploy the rules to serve with %s."

@@ -83,6 +83,23 @@ public final class MigrationController implements AutoCloseable {
                                 () -> StreamId.generate(random),
                                 new DeploymentCheck(this::startComparison)::pollHoldReasons))
                 .planStep(state, stream -> observeStream(stream, state.candidate() != null), TICK_MILLIS / 1000.0);
+        if (next.equals(state) && state.isChangingInPlace()) {
+            int publishedRevision = readPublishedRevision(state.active().id());
+            next = state.updateHistory(history -> history.withPublished(publishedRevision));
+        }
+        commitStep(state, next);
+    }
+
+    /** Returns 0 if the stream has no leader, which must not delay the steps of other rule sets. */
+    private int readPublishedRevision(StreamId streamId) {
+        return feeds.readLatestHead(streamId)
+                .thenApply(head -> head.rules().published())
+                .exceptionally(failure -> 0)
+                .completeOnTimeout(0, 4 * TICK_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private void commitStep(RuleSetState state, RuleSetState next) {
         if (next.equals(state)) {
             return;
         }

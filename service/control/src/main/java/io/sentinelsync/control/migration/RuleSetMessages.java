@@ -2,6 +2,7 @@ package io.sentinelsync.control.migration;
 
 import com.google.common.base.Ascii;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.control.migration.Migration.Deployment;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import java.math.BigDecimal;
@@ -26,10 +27,18 @@ public final class RuleSetMessages {
     /** Returns what the rule set does next by itself, and the operator's choices; null if nothing is in progress. */
     public static @Nullable String describeNextStep(RuleSetState state) {
         Candidate candidate = state.candidate();
-        if (state.getTokenPolicyHoldReason() != null) {
+        if (state.getTokenPolicyHoldReason() != null || state.getHeldRules() != null) {
             return formatHoldRemedy(state.getName());
         }
-        return candidate == null ? null : describeMigrationSteps(state, candidate);
+        if (candidate != null) {
+            return describeMigrationSteps(state, candidate);
+        }
+        return state.active().getHistoryOrInitial().rollbackText() == null
+                ? null
+                : "%s returns to the rules before version %d, until the next deployment."
+                        .formatted(
+                                formatCommand("rollback", state.getName()),
+                                state.active().version());
     }
 
     /** Like {@link #describeNextStep}, but only for the migration to {@code candidate} and the deployment queued after it. */
@@ -71,6 +80,7 @@ public final class RuleSetMessages {
                         "Held the change to %s.".formatted(newChange.requested().formatSettings()));
             }
         }
+        describeHistoryChanges(before, after, sentences);
         if (after.candidate() != null) {
             describeCandidateChanges(before.candidate(), after.candidate(), after, sentences);
         }
@@ -148,6 +158,27 @@ public final class RuleSetMessages {
                         candidate.permille() == RuleSetRecord.ALL_USERS_PERMILLE
                                 ? "more"
                                 : "after the last user has moved");
+    }
+
+    private static void describeHistoryChanges(RuleSetState before, RuleSetState after, List<String> sentences) {
+        RulesHistory previous = before.active().getHistoryOrInitial();
+        RulesHistory next = after.active().getHistoryOrInitial();
+        if (!Objects.equals(previous.held(), next.held())) {
+            if (previous.held() != null
+                    && !previous.held().text().equals(after.getLatestVersion().rulesText())) {
+                sentences.add("Discarded the held rules.");
+            }
+            if (next.held() != null) {
+                sentences.add("Held version %d.".formatted(after.active().version() + 1));
+            }
+        }
+        if (after.active().version() != before.active().version()) {
+            sentences.add("Started to change the rules in place to version %d."
+                    .formatted(after.active().version()));
+        } else if (previous.rollbackText() != null && next.rollbackText() == null && after.candidate() == null) {
+            sentences.add("Version %d can no longer be rolled back."
+                    .formatted(after.active().version()));
+        }
     }
 
     private static void describeCandidateChanges(

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.ServerError;
@@ -13,6 +14,7 @@ import io.sentinelsync.core.StreamId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata of one rule set as an immutable value, with its transitions. */
@@ -109,6 +111,22 @@ public record RuleSetState(
                 : candidate.migration().holdReason();
     }
 
+    /** Returns the deployment that would change the active stream in place, if it is held. */
+    public RulesHistory.@Nullable HeldRules getHeldRules() {
+        return active.getHistoryOrInitial().held();
+    }
+
+    /** Returns whether the active stream has yet to publish its latest rules. */
+    public boolean isChangingInPlace() {
+        return active.listRules().size() > 1;
+    }
+
+    /** Leaves the record of a stream that has never changed as it is, because a history needs feature level 3. */
+    RuleSetState updateHistory(UnaryOperator<RulesHistory> update) {
+        RulesHistory history = update.apply(active.getHistoryOrInitial());
+        return history.equals(active.getHistoryOrInitial()) ? this : withActive(active.withHistory(history));
+    }
+
     public @Nullable String getTokenPolicyHoldReason() {
         return policyChange == null ? null : policyChange.holdReason();
     }
@@ -171,7 +189,9 @@ public record RuleSetState(
                 deployment.confirmed(),
                 false,
                 null);
-        return withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
+        // From now on, the operator's commands refer to the migration.
+        return updateHistory(history -> history.withHeld(null).withoutRollback())
+                .withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
     }
 
     void removeFrom(MetadataSnapshot snapshot, MetadataChanges changes) {

@@ -6,14 +6,20 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.migration.DeploymentPlan.Method;
+import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
 import io.sentinelsync.control.migration.Migration.Deployment;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.core.ServiceException;
@@ -29,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +44,15 @@ import org.jspecify.annotations.Nullable;
 public final class RuleSets {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
+    /** Bounds the rules in the metadata of a stream that does not complete its changes. */
+    private static final int MAX_REVISION_COUNT = 8;
+
     /**
      * Omitted values take their defaults.
      *
      * @param audience one string or a list; by default the current audiences, or the rule set's name
      * @param requiredClaim by default the current one; an empty string removes it
+     * @param migrate whether a small change builds a second stream too
      */
     public record DeployRequest(
             @Nullable String rules,
@@ -54,7 +65,12 @@ public final class RuleSets {
             boolean manual,
             boolean acceptRowLoss,
             @Nullable Double migrationSeconds,
-            @Nullable Double retireAfterSeconds) {
+            @Nullable Double retireAfterSeconds,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean migrate) {
+        boolean asksForMigration() {
+            return migrate || manual || migrationSeconds != null || retireAfterSeconds != null;
+        }
+
         TokenPolicy overridePolicy(TokenPolicy current) {
             return new TokenPolicy(
                     requireNonNullElse(audience, current.audiences()),
@@ -67,6 +83,7 @@ public final class RuleSets {
      *
      * @param changed whether the deployment changed anything
      * @param streamCreated whether {@code streamId} is new
+     * @param inPlace whether the stream has started to change to {@code version} in place
      * @param message what was changed
      */
     public record DeployResult(
@@ -74,6 +91,7 @@ public final class RuleSets {
             int version,
             boolean changed,
             boolean streamCreated,
+            boolean inPlace,
             List<String> warnings,
             String message,
             @Nullable String holdReason,
@@ -91,25 +109,156 @@ public final class RuleSets {
     private final Metadata metadata;
     private final EventLog eventLog;
     private final Function<String, List<RequestContext>> userSampler;
+    private final DeploymentPlanner planner;
     private final String database;
 
     /** {@code userSampler} returns some of the connected users of a rule set. */
     public RuleSets(
-            Metadata metadata, EventLog eventLog, Function<String, List<RequestContext>> userSampler, String database) {
+            Metadata metadata,
+            EventLog eventLog,
+            Function<String, List<RequestContext>> userSampler,
+            DeploymentPlanner planner,
+            String database) {
+        this.planner = planner;
         this.metadata = metadata;
         this.eventLog = eventLog;
         this.userSampler = userSampler;
         this.database = database;
     }
 
-    /** Creates a stream for the rules unless one has them already. {@code connectionCount} sets the default pace. */
-    public DeployResult deployRules(String name, DeployRequest request, long connectionCount) {
-        checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
+    /** Returns what {@link #deployRules} would do now, and changes nothing. */
+    public DeploymentPlan planDeployment(String name, DeployRequest request) {
+        SyncRules rules = compileRequest(name, request);
         String text = requireNonNullElse(request.rules(), "");
-        SyncRules rules = RulesCompiler.compileRules(text, requireNonNullElse(request.fileName(), name), database);
-        Optional<RuleSetState> initial =
-                RuleSetState.findIn(metadata.readLatest().join(), name);
+        MetadataSnapshot snapshot = metadata.readLatest().join();
+        RuleSetState state = RuleSetState.findIn(snapshot, name).orElse(null);
+        if (state == null) {
+            return new DeploymentPlan(
+                    Method.FIRST_SNAPSHOT, "The rule set is new.", planner.estimateNewStream(null, text), null);
+        }
+        Optional<StreamRecord> existing = findStreamWithRules(state, rules);
+        if (existing.isPresent()) {
+            return new DeploymentPlan(
+                    Method.UNCHANGED,
+                    "Version %d has these rules.".formatted(existing.get().version()),
+                    null,
+                    null);
+        }
+        DeploymentPlan plan = decideMethod(snapshot, state, request, true).plan();
+        return plan.method() == Method.IN_PLACE
+                ? plan
+                : new DeploymentPlan(
+                        plan.method(), plan.reason(), planner.estimateNewStream(state.active(), text), null);
+    }
+
+    /**
+     * Changes the active stream in place or creates a stream for the rules, unless one has them already. {@code
+     * connectionCount} sets the default pace of a migration.
+     */
+    public DeployResult deployRules(String name, DeployRequest request, long connectionCount) {
+        return deployRules(metadata.readLatest().join(), name, request, connectionCount, false);
+    }
+
+    private DeployResult deployRules(
+            MetadataSnapshot snapshot, String name, DeployRequest request, long connectionCount, boolean isRollback) {
+        SyncRules rules = compileRequest(name, request);
+        Optional<RuleSetState> initial = RuleSetState.findIn(snapshot, name);
         Optional<StreamRecord> existing = initial.flatMap(state -> findStreamWithRules(state, rules));
+        if (initial.isPresent() && existing.isEmpty()) {
+            Decision decision = decideMethod(snapshot, initial.get(), request, false);
+            if (decision.rules() != null) {
+                return changeInPlace(
+                        initial.get(), decision.rules(), decision.plan().holdReason(), listWarnings(rules), isRollback);
+            }
+        }
+        return deployStream(name, request, connectionCount, initial, existing, listWarnings(rules));
+    }
+
+    private SyncRules compileRequest(String name, DeployRequest request) {
+        checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
+        return RulesCompiler.compileRules(
+                requireNonNullElse(request.rules(), ""), requireNonNullElse(request.fileName(), name), database);
+    }
+
+    private static List<String> listWarnings(SyncRules rules) {
+        return rules.getWarnings().stream().map(Diagnostic::toString).toList();
+    }
+
+    private Decision decideMethod(
+            MetadataSnapshot snapshot, RuleSetState state, DeployRequest request, boolean isDryRun) {
+        String reason;
+        if (request.asksForMigration()) {
+            reason = "The deployment asks for a migration or sets its pace.";
+        } else if (!snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+            reason = "A change in place needs featureLevel=3.";
+        } else if (state.candidate() != null) {
+            reason = "Another migration is in progress.";
+        } else if (!request.overridePolicy(state.tokenPolicy()).equals(state.tokenPolicy())) {
+            reason =
+                    "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
+        } else if (StreamLoss.readFrom(snapshot, state.active().id()) != StreamLoss.NONE) {
+            reason = "The stream has lost data.";
+        } else if (state.active().listRules().size() >= MAX_REVISION_COUNT) {
+            reason = "The stream has not completed its earlier changes in place.";
+        } else {
+            return planner.planChange(
+                    state.active(), requireNonNullElse(request.rules(), ""), request.acceptRowLoss(), isDryRun);
+        }
+        return new Decision(new DeploymentPlan(Method.MIGRATION, reason, null, null), null);
+    }
+
+    private DeployResult changeInPlace(
+            RuleSetState initial,
+            StreamRules rules,
+            @Nullable String holdReason,
+            List<String> warnings,
+            boolean isRollback) {
+        String name = initial.getName();
+        Transition transition = updateRuleSet(
+                name,
+                (snapshot, current) -> current.filter(state -> state.candidate() == null
+                                && listDeployedValues(state).equals(listDeployedValues(initial)))
+                        .orElseThrow(() -> createConcurrentChangeError(name))
+                        .withTokenPolicy(initial.tokenPolicy())
+                        .updateHistory(history -> holdReason == null
+                                ? history.withRevision(rules, isRollback)
+                                : history.withHeld(new RulesHistory.HeldRules(rules.text(), holdReason))));
+        RuleSetState after = transition.after();
+        StreamId streamId = after.active().id();
+        String message = RuleSetMessages.describeChanges(requireNonNull(transition.before()), after);
+        if (holdReason == null) {
+            recordDeployment(after.active(), message);
+        } else {
+            eventLog.recordEvent(ServerError.DEPLOYMENT_HELD, streamId, holdReason);
+        }
+        return new DeployResult(
+                streamId,
+                rules.version(),
+                !after.equals(transition.before()),
+                false,
+                holdReason == null,
+                warnings,
+                message,
+                holdReason,
+                RuleSetMessages.describeNextStep(after));
+    }
+
+    private void recordDeployment(StreamRecord stream, String message) {
+        eventLog.recordEvent(
+                ServerError.RULES_DEPLOYED,
+                stream.id(),
+                "Deployed version=%d of ruleSet=%s. %s".formatted(stream.version(), stream.ruleSet(), message));
+    }
+
+    /** Creates a stream for the rules, unless {@code existing} has them. */
+    private DeployResult deployStream(
+            String name,
+            DeployRequest request,
+            long connectionCount,
+            Optional<RuleSetState> initial,
+            Optional<StreamRecord> existing,
+            List<String> warnings) {
+        String text = requireNonNullElse(request.rules(), "");
         StreamRecord stream = existing.orElseGet(() -> new StreamRecord(
                 StreamId.generate(new SecureRandom()),
                 name,
@@ -146,10 +295,7 @@ public final class RuleSets {
                         .formatted(name, after.tokenPolicy().formatSettings())
                 : RuleSetMessages.describeChanges(transition.before(), after);
         if (existing.isEmpty()) {
-            eventLog.recordEvent(
-                    ServerError.RULES_DEPLOYED,
-                    stream.id(),
-                    "Deployed version=%d of ruleSet=%s. %s".formatted(stream.version(), name, message));
+            recordDeployment(stream, message);
         } else if (transition.before() != null
                 && !Objects.equals(transition.before().candidate(), after.candidate())) {
             eventLog.recordEvent(ServerError.MIGRATION_CHANGED, null, message);
@@ -162,7 +308,8 @@ public final class RuleSets {
                 stream.version(),
                 isChanged,
                 existing.isEmpty(),
-                rules.getWarnings().stream().map(Diagnostic::toString).toList(),
+                false,
+                warnings,
                 message,
                 isCandidate && after.getTokenPolicyHoldReason() == null
                         ? after.getHoldReason()
@@ -170,8 +317,22 @@ public final class RuleSets {
                 RuleSetMessages.describeNextStep(after));
     }
 
-    public CommandResult controlMigration(String name, MigrationCommand command) {
-        RuleSetState initial = getState(metadata.readLatest().join(), name);
+    /** {@code connectionCount} is used if the command deploys rules, and they migrate. */
+    public CommandResult controlMigration(String name, MigrationCommand command, LongSupplier connectionCount) {
+        MetadataSnapshot latest = metadata.readLatest().join();
+        RuleSetState initial = getState(latest, name);
+        String rulesText = command.findRulesToDeploy(initial);
+        if (rulesText != null) {
+            // The rules are planned again, because their collections can have grown.
+            DeployResult result = deployRules(
+                    latest,
+                    name,
+                    new DeployRequest(
+                            rulesText, null, null, null, false, true, command.migrationSeconds(), null, false),
+                    connectionCount.getAsLong(),
+                    initial.getHeldRules() == null);
+            return new CommandResult(result.message(), result.holdReason(), result.nextStep());
+        }
         List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
         Transition transition = updateRuleSet(name, (snapshot, current) -> {
             RuleSetState state = getState(snapshot, name);
@@ -260,7 +421,7 @@ public final class RuleSets {
 
     /** Returns the values from which a deployment is derived before its metadata update. */
     private static List<Object> listDeployedValues(RuleSetState state) {
-        return List.of(state.getLatestVersion().id(), state.tokenPolicy());
+        return List.of(state.getLatestVersion().getLatestRules().id(), state.tokenPolicy());
     }
 
     private static boolean mayDiscardCandidate(RuleSetState state) {
@@ -272,7 +433,7 @@ public final class RuleSets {
     private static RuleSetState keepStream(RuleSetState state, StreamRecord stream) {
         Candidate candidate = state.candidate();
         if (candidate == null || state.getLatestVersion().id().equals(stream.id())) {
-            return state;
+            return state.updateHistory(history -> history.withHeld(null));
         }
         if (state.isSealing() && !candidate.isRolledBack()) {
             throw createConcurrentChangeError(state.getName());

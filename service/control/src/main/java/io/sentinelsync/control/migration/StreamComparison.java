@@ -5,9 +5,9 @@ import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.stream.feed.Feeds;
@@ -42,8 +42,8 @@ public final class StreamComparison {
                 || candidate.rulesText().equals(active.rulesText())) {
             return List.of();
         }
-        SyncRules activeRules = RulesCompiler.compileRules(active.rulesText(), active.ruleSet(), database);
-        SyncRules candidateRules = RulesCompiler.compileRules(candidate.rulesText(), candidate.ruleSet(), database);
+        SyncRules activeRules = active.compileRules(findPublishedRules(active), database);
+        SyncRules candidateRules = candidate.compileRules(candidate.getLatestRules(), database);
         var replicator = new ReplicatorClient(context);
         var activeCounts = replicator.estimateRowCounts(active.id());
         var candidateCounts = replicator.estimateRowCounts(candidate.id());
@@ -59,6 +59,14 @@ public final class StreamComparison {
                 new UserLosses.Version(activeRules, openContents(active)),
                 new UserLosses.Version(candidateRules, openContents(candidate)));
         return Stream.concat(reasons.stream(), userReasons.stream()).toList();
+    }
+
+    private StreamRules findPublishedRules(StreamRecord stream) {
+        return stream.listRules().size() == 1
+                ? stream.getLatestRules()
+                : stream.findRevision(
+                                feeds.readLatestHead(stream.id()).join().rules().published())
+                        .orElse(stream.getLatestRules());
     }
 
     private BucketContents openContents(StreamRecord stream) {

@@ -44,7 +44,7 @@ final class UserLosses {
 
     /** One user's buckets under one version, or the {@code failure} that would end the user's sync stream. */
     private record Slice(
-            SyncRules rules,
+            Version version,
             List<String> buckets,
             List<RowSample> samples,
             @Nullable String failure) {
@@ -58,7 +58,9 @@ final class UserLosses {
             long rowCount = countReadRows(table);
             for (int index = 0; index < buckets.size(); index++) {
                 long unreadCount = samples.get(index).unreadCount();
-                if (unreadCount > 0 && rules.mayContainTable(buckets.get(index), table)) {
+                if (unreadCount > 0
+                        && version.contents().hasUnreadRows(table)
+                        && version.rules().mayContainTable(buckets.get(index), table)) {
                     rowCount += unreadCount;
                 }
             }
@@ -137,9 +139,9 @@ final class UserLosses {
                     .noneMatch(code -> ServiceException.hasCode(e, code))) {
                 throw e;
             }
-            return new Slice(version.rules(), List.of(), List.of(), e.getMessage());
+            return new Slice(version, List.of(), List.of(), e.getMessage());
         }
-        return new Slice(version.rules(), buckets, version.contents().sampleRows(buckets), null);
+        return new Slice(version, buckets, version.contents().sampleRows(buckets), null);
     }
 
     private static BucketResolution resolveBuckets(RequestContext user, Version version) {

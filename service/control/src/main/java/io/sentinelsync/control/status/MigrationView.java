@@ -3,6 +3,7 @@ package io.sentinelsync.control.status;
 import static io.sentinelsync.control.migration.RuleSetMessages.formatPercent;
 
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.control.migration.Migration;
 import io.sentinelsync.control.migration.RuleSetMessages;
 import io.sentinelsync.control.migration.RuleSetState;
@@ -12,7 +13,7 @@ import io.sentinelsync.stream.StreamState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The migration to a candidate stream or, on an active stream, a held change of the token policy.
+ * The migration to a candidate stream or, on an active stream, a change in place or a held deployment.
  *
  * @param rollbackSeconds a lower bound on the rest of the rollback window; null unless the old version will be retired
  * @param description what the migration is doing or waiting for, as the command line and the dashboard show it
@@ -30,19 +31,22 @@ public record MigrationView(
         @Nullable String nextStep) {
     /** Returns null if the active stream of {@code ruleSet} has nothing to show. */
     static @Nullable MigrationView fromActive(RuleSetState ruleSet) {
-        String holdReason = ruleSet.getTokenPolicyHoldReason();
-        return holdReason == null || ruleSet.isHeldByTokenPolicy()
-                ? null
-                : new MigrationView(
-                        0,
-                        false,
-                        false,
-                        0,
-                        null,
-                        null,
-                        holdReason,
-                        "A change of audience or required claim is held",
-                        RuleSetMessages.describeNextStep(ruleSet));
+        RulesHistory.HeldRules heldRules = ruleSet.getHeldRules();
+        String holdReason = heldRules == null ? ruleSet.getTokenPolicyHoldReason() : heldRules.reason();
+        String description;
+        if (holdReason != null && !ruleSet.isHeldByTokenPolicy()) {
+            description = heldRules == null
+                    ? "A change of audience or required claim is held"
+                    : "Version %d is held until confirmed"
+                            .formatted(ruleSet.active().version() + 1);
+        } else if (ruleSet.isChangingInPlace() && ruleSet.candidate() == null) {
+            description =
+                    "Changing in place to version %d".formatted(ruleSet.active().version());
+        } else {
+            return null;
+        }
+        return new MigrationView(
+                0, false, false, 0, null, null, holdReason, description, RuleSetMessages.describeNextStep(ruleSet));
     }
 
     static MigrationView fromCandidate(RuleSetState ruleSet, Candidate candidate, StreamState state) {

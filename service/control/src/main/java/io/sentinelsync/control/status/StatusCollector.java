@@ -204,7 +204,7 @@ public final class StatusCollector {
                         .map(Member::id)
                         .toList(),
                 stream.ruleSet(),
-                stream.version(),
+                stream.listRules().get(0).version(),
                 ruleSet.tokenPolicy().audiences().get(0),
                 ruleSet.tokenPolicy().audiences(),
                 ruleSet.tokenPolicy().requiredClaim(),

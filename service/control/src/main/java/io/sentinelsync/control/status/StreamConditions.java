@@ -8,6 +8,7 @@ import io.sentinelsync.control.status.ClusterStatus.StreamView;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayList;
@@ -49,7 +50,8 @@ final class StreamConditions {
         } else if (status.state() == StreamState.STALLED) {
             addCondition(hasUsers ? CRITICAL : WARNING, Code.STREAM_STALLED, state);
         } else if (status.state() == StreamState.RESNAPSHOTTING) {
-            addCondition(hasUsers ? CRITICAL : WARNING, Code.STREAM_RESNAPSHOTTING, state);
+            boolean isRulesChange = status.lastSnapshotReason().startsWith(ReplicatorError.RULES_CHANGED + ":");
+            addCondition(isRulesChange ? INFO : hasUsers ? CRITICAL : WARNING, Code.STREAM_RESNAPSHOTTING, state);
         } else if (status.state() == StreamState.SNAPSHOTTING) {
             addCondition(hasUsers ? WARNING : INFO, Code.STREAM_SNAPSHOTTING, state);
         } else if (isLagging()) {

@@ -11,7 +11,6 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.storage.engine.RowPage;
 import io.sentinelsync.storage.service.ReplicaVerifier;
@@ -114,10 +113,17 @@ public final class VerificationService implements AutoCloseable {
     }
 
     private void compareWithSource(StreamRecord stream, Findings findings) throws InterruptedException {
-        SyncRules rules =
-                RulesCompiler.compileRules(stream.checkBucketFormat().rulesText(), stream.ruleSet(), database);
+        SyncRules rules = stream.compileRules(stream.getLatestRules(), database);
         try (var matcher = new RowMatcher(resources, scratchDirectory);
                 var comparison = new SourceComparison(source, feeds, stream.id(), rules, matcher)) {
+            // A change that starts later is harmless, because the comparison excludes every row with an operation.
+            if (feeds.readLatestHead(stream.id()).join().rules().published()
+                    != stream.getLatestRules().revision()) {
+                throw new ServiceException(
+                        VerificationError.VERIFICATION_NOT_POSSIBLE,
+                        "The rules of streamId=%s are changing in place. Remedy: wait until that has ended."
+                                .formatted(stream.id()));
+            }
             comparison.scanSource(findings::addSourceDocuments);
             compareReplicas(
                     stream.id(),

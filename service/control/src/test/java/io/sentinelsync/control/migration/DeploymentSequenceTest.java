@@ -40,6 +40,7 @@ class DeploymentSequenceTest {
                     .map(audience ->
                             new RequestContext("{\"aud\": [\"%s\"]}".formatted(audience), "{}", true, List.of()))
                     .toList(),
+            new ScriptedPlanner(),
             "app");
 
     @BeforeEach
@@ -113,7 +114,7 @@ class DeploymentSequenceTest {
     @Test
     void checksManualMigrationAgainBeforeItsFirstMove() {
         deployRules("bad");
-        ruleSets.controlMigration("north", new MigrationCommand("set", 0.0, null));
+        ruleSets.controlMigration("north", new MigrationCommand("set", 0.0, null), () -> 0);
         runSeconds(5);
         holdReasons = List.of("A user who has connected since would lose a table.");
         applyAction("set");
@@ -229,11 +230,12 @@ class DeploymentSequenceTest {
                 false,
                 false,
                 10.0,
-                60.0);
+                60.0,
+                false);
     }
 
     private CommandResult applyAction(String action) {
-        return ruleSets.controlMigration("north", new MigrationCommand(action, 50.0, null));
+        return ruleSets.controlMigration("north", new MigrationCommand(action, 50.0, null), () -> 0);
     }
 
     private RuleSetState getState() {

@@ -33,11 +33,13 @@ class RuleSetsTest {
                     changes.put(LostStream.TABLE.getKey(lost.id()), new LostStream(lost.id(), List.of(0)));
                 })
                 .join();
-        var ruleSets = new RuleSets(metadata, (code, streamId, message) -> {}, name -> List.of(), "app");
+        var ruleSets = new RuleSets(
+                metadata, (code, streamId, message) -> {}, name -> List.of(), new ScriptedPlanner(), "app");
 
-        assertThatThrownBy(() -> ruleSets.controlMigration("default", new MigrationCommand(action, 50.0, null)))
+        assertThatThrownBy(
+                        () -> ruleSets.controlMigration("default", new MigrationCommand(action, 50.0, null), () -> 0))
                 .hasMessageContaining("is being rebuilt");
-        ruleSets.controlMigration("default", new MigrationCommand("resume", null, null));
+        ruleSets.controlMigration("default", new MigrationCommand("resume", null, null), () -> 0);
 
         assertThat(RuleSetState.findIn(metadata.getSnapshot(), "default")).contains(rebuilding);
     }

@@ -99,8 +99,9 @@ public final class GatewayService implements AutoCloseable {
                 storage,
                 sentinel,
                 cluster.getMetadata()::readLatest,
-                stream -> CompletableFuture.supplyAsync(
-                        () -> BucketResolver.compileRules(stream, settings.database()), threads.backgroundExecutor),
+                (stream, rules) -> CompletableFuture.<BucketResolver>supplyAsync(
+                        () -> stream.compileRules(rules, settings.database())::resolveBuckets,
+                        threads.backgroundExecutor),
                 streamId -> new RowDecompressor(streamId, cluster.getMetadata()),
                 threads.resolutionExecutor,
                 System::nanoTime,

@@ -36,6 +36,7 @@ final class BucketSelection {
     /** Null while the resolution is incomplete. */
     private @Nullable StreamView resolvedView;
 
+    private @Nullable BucketResolver lastResolver;
     private long resolvedCheckpointId;
     private long cursorBytes;
     private boolean wasResolutionLarge;
@@ -72,8 +73,8 @@ final class BucketSelection {
     }
 
     /** Returns whether resolving at {@code checkpointId} would give the current result. */
-    boolean isResolvedAt(StreamView view, long checkpointId) {
-        if (resolvedView != view) {
+    boolean isResolvedAt(StreamView view, BucketResolver resolver, long checkpointId) {
+        if (resolvedView != view || !resolver.equals(lastResolver)) {
             return false;
         }
         for (BucketState lookup : lookups) {
@@ -100,7 +101,8 @@ final class BucketSelection {
      * Updates the subscriptions of {@code session} to an evaluation at {@code checkpointId}, or throws its failure.
      * Unless {@link #isResolved} afterwards, the previous data buckets stay subscribed.
      */
-    void applyEvaluation(Session session, StreamView view, long checkpointId, BucketEvaluation evaluation) {
+    void applyEvaluation(
+            Session session, StreamView view, BucketResolver resolver, long checkpointId, BucketEvaluation evaluation) {
         resolvedView = null;
         wasResolutionLarge = evaluation.isAborted() || evaluation.workUnits() > BucketBudget.MAX_SMALL_WORK_UNITS;
         if (evaluation.failure() != null) {
@@ -124,6 +126,7 @@ final class BucketSelection {
                 streams = resolution.streams();
             }
             resolvedView = view;
+            lastResolver = resolver;
             resolvedCheckpointId = checkpointId;
             isResolutionAnnounced = false;
         }

@@ -275,6 +275,9 @@ final class CheckpointRequests {
         }
         // The snapshot of a stream to which the user is not routed ends in a bypass.
         awaitedStreams.retainAll(List.of(getRoutedStream(request)));
+        // The scan for a change of rules is short, and an SDK would wait several seconds before it retries.
+        awaitedStreams.removeIf(
+                streamId -> router.getView(streamId).getHead().rules().isChanging());
         return !request.waitsForSnapshot && failIfSnapshotting(request, awaitedStreams);
     }
 

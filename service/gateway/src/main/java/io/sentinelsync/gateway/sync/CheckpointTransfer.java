@@ -53,6 +53,9 @@ final class CheckpointTransfer {
     private final BucketSelection selection;
     private final StreamView view;
     private final ReadPoint point;
+    /** The rules of the checkpoint at {@code point}. The view can move to later ones during a read. */
+    private final BucketResolver resolver;
+
     private final Map<String, LookupRows> rowsByLookup = new HashMap<>();
     /** Set once storage has supplied the summaries that memory could not. */
     private @Nullable List<BucketSummary> summaries;
@@ -72,6 +75,7 @@ final class CheckpointTransfer {
         this.selection = selection;
         this.view = view;
         this.point = ReadPoint.atCheckpoint(view.getStreamId(), view.getHead());
+        this.resolver = view.getResolver();
     }
 
     long getCheckpointId() {
@@ -86,7 +90,7 @@ final class CheckpointTransfer {
             return Result.NEEDS_BUCKETS;
         }
         isStarted = true;
-        if (selection.isResolvedAt(view, getCheckpointId())) {
+        if (selection.isResolvedAt(view, resolver, getCheckpointId())) {
             return collectSummaries();
         }
         if (isEvaluated) {
@@ -106,11 +110,10 @@ final class CheckpointTransfer {
     }
 
     private Result resolveBuckets() {
-        BucketResolver resolver = view.getResolver();
         if (!selection.isLarge()) {
             BucketEvaluation evaluation = selection.evaluateRules(resolver, this::findRows, false);
             session.chargeWork(evaluation.workUnits());
-            selection.applyEvaluation(session, view, getCheckpointId(), evaluation);
+            selection.applyEvaluation(session, view, resolver, getCheckpointId(), evaluation);
             if (!evaluation.isAborted()) {
                 return selection.isResolved() ? collectSummaries() : readLookups();
             }
@@ -126,7 +129,7 @@ final class CheckpointTransfer {
                 largeResolutions.startEvaluation(
                         session, () -> selection.evaluateRules(resolver, rowsByLookup::get, true)),
                 evaluation -> {
-                    selection.applyEvaluation(session, view, getCheckpointId(), evaluation);
+                    selection.applyEvaluation(session, view, resolver, getCheckpointId(), evaluation);
                     isEvaluated = !selection.isResolved();
                 });
         return Result.READING;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.stream.ObservedRequest;
@@ -17,8 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Follows a rule set's routing record: keeps a view of each stream that may serve a tablet, and decides which one does.
@@ -31,7 +28,6 @@ final class StreamRouter {
     /** How long a connect or a checkpoint request waits for a stream to which its user is not routed. */
     static final Duration UNROUTED_STREAM_TIMEOUT = Duration.ofMillis(500);
 
-    private static final Logger LOG = LoggerFactory.getLogger(StreamRouter.class);
     /** A barrier is a checkpoint request of no user, because every stream of the rule set reports those in its feed. */
     private static final long BARRIER_USER_KEY = 0;
 
@@ -87,21 +83,20 @@ final class StreamRouter {
         epoch = SentinelEpoch.readFrom(snapshot);
         RuleSetRecord latest = snapshot.get(RuleSetRecord.TABLE.getKey(name)).orElse(routing);
         if (latest.equals(routing) && !views.isEmpty()) {
+            updateRules(snapshot);
             return false;
         }
         routing = latest;
         // User key 0 is in every share, so its possible streams are all that serve anyone.
         List<StreamId> servingStreams = latest.getPossibleStreams(0);
         for (StreamId streamId : servingStreams) {
-            views.computeIfAbsent(
-                    streamId,
-                    ignored -> openView(
-                            snapshot.get(StreamRecord.TABLE.getKey(streamId)).orElseThrow()));
+            views.computeIfAbsent(streamId, ignored -> new StreamView(streamId, environment, scheduler, viewListener));
         }
         views.values().stream()
                 .filter(view -> !servingStreams.contains(view.getStreamId()))
                 .forEach(StreamView::close);
         views.keySet().retainAll(servingStreams);
+        updateRules(snapshot);
         barrierNonce = environment.nonceSource().getAsLong();
         streamsPastBarrier.clear();
         streamsAwaitingBarrier.clear();
@@ -178,21 +173,9 @@ final class StreamRouter {
         views.values().forEach(StreamView::onTick);
     }
 
-    private StreamView openView(StreamRecord stream) {
-        var view = new StreamView(stream.id(), environment, scheduler, viewListener);
-        environment
-                .rulesCompiler()
-                .apply(stream)
-                .thenAcceptAsync(view::setResolver, scheduler)
-                .exceptionally(failure -> {
-                    LOG.error(
-                            "{}: Cannot compile the rules of streamId={}, so this node cannot serve its tablets. Remedy: run the release that deployed them.",
-                            ServiceException.from(failure).getCode(),
-                            stream.id(),
-                            failure);
-                    return null;
-                });
-        return view;
+    private void updateRules(MetadataSnapshot snapshot) {
+        views.forEach((streamId, view) ->
+                snapshot.get(StreamRecord.TABLE.getKey(streamId)).ifPresent(view::updateRules));
     }
 
     private void requestBarrier() {

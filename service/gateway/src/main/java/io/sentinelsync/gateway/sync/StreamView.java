@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.sync;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.ReadPoint;
@@ -44,6 +45,7 @@ final class StreamView implements BucketListener {
     private final SessionScheduler scheduler;
     private final Listener listener;
     private final BucketLoader loader;
+    private final StreamResolvers resolvers;
     private final RowDecompressor decompressor;
     private final Map<String, BucketState> buckets = new HashMap<>();
     private final List<String> unsentSubscriptions = new ArrayList<>();
@@ -61,7 +63,6 @@ final class StreamView implements BucketListener {
 
     private final BucketFeed feed;
     private StreamHead head = StreamHead.INITIAL;
-    private @Nullable BucketResolver resolver;
     private boolean hasHead;
     private boolean isClosed;
 
@@ -71,6 +72,7 @@ final class StreamView implements BucketListener {
         this.listener = listener;
         this.decompressor = environment.decompressorFactory().apply(streamId);
         this.loader = new BucketLoader(environment.storage(), scheduler, environment.readFailureListener());
+        this.resolvers = new StreamResolvers(environment, scheduler, this::scheduleCheckpointWaiters);
         this.feed = environment.feeds().subscribeBuckets(streamId, scheduler, this);
     }
 
@@ -100,16 +102,16 @@ final class StreamView implements BucketListener {
     }
 
     boolean isServable() {
-        return !isClosed && resolver != null && head.checkpointId() > 0;
+        return !isClosed && resolvers.findResolver(head.rules().published()) != null && head.checkpointId() > 0;
     }
 
+    /** Returns the rules of the head's checkpoint. Requires {@link #isServable}. */
     BucketResolver getResolver() {
-        return requireNonNull(resolver);
+        return requireNonNull(resolvers.findResolver(head.rules().published()));
     }
 
-    void setResolver(BucketResolver compiledRules) {
-        resolver = compiledRules;
-        scheduleCheckpointWaiters();
+    void updateRules(StreamRecord stream) {
+        resolvers.updateRules(stream, head.rules().published());
     }
 
     /** Schedules {@code session} at the next checkpoint, whether or not that affects it. */
@@ -199,6 +201,11 @@ final class StreamView implements BucketListener {
         }
         if (head.hasIncompleteSnapshot() && entry.head().checkpointId() > head.checkpointId()) {
             // One entry can end a snapshot and start another. Its checkpoint covers operations that the feed withheld.
+            onGap(entry.head());
+            return;
+        }
+        if (entry.head().rules().published() != head.rules().published()) {
+            // A merged entry can hide the snapshot of a change of rules, after which every session must resolve again.
             onGap(entry.head());
             return;
         }

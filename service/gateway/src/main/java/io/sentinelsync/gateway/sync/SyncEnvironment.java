@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.sync;
 
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayLimits;
 import io.sentinelsync.sentinel.SentinelClient;
@@ -10,6 +11,7 @@ import io.sentinelsync.stream.compression.RowDecompressor;
 import io.sentinelsync.stream.feed.Feeds;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -29,7 +31,7 @@ public record SyncEnvironment(
         BucketReader storage,
         SentinelClient sentinel,
         Supplier<CompletableFuture<MetadataSnapshot>> metadataReader,
-        Function<StreamRecord, CompletableFuture<BucketResolver>> rulesCompiler,
+        BiFunction<StreamRecord, StreamRules, CompletableFuture<BucketResolver>> rulesCompiler,
         Function<StreamId, RowDecompressor> decompressorFactory,
         Executor resolutionExecutor,
         LongSupplier nanoClock,

@@ -37,7 +37,15 @@ public final class ModelSource {
                   WHERE owner IN subscription.parameter('owners') AND content IN subscription.parameter('contents')
             """;
 
+    /** The rules of every odd revision. The shifts keep their buckets and only the resolver changes; the notices get others. */
+    public static final String ALTERNATE_RULES = RULES.replace(
+                    "IN (SELECT content FROM memberships WHERE owner = auth.user_id())", "= auth.user_id()")
+            .replace("FROM notices", "FROM notices WHERE owner = auth.user_id()");
+
     sealed interface Event {}
+
+    /** Every later checkpoint has the next revision of the rules. */
+    record RulesChange() implements Event {}
 
     /** A null {@code content} deletes the document. */
     record Write(
@@ -75,6 +83,10 @@ public final class ModelSource {
         counter = Math.max(counter, nextCounter - 1);
     }
 
+    synchronized void recordRulesChange() {
+        events.add(new RulesChange());
+    }
+
     synchronized List<Event> readEvents(int fromIndex, int maxCount) {
         return List.copyOf(events.subList(fromIndex, (int) Math.min(events.size(), (long) fromIndex + maxCount)));
     }
@@ -82,13 +94,16 @@ public final class ModelSource {
     /** Returns the content by "table/id" of the default streams' rows for {@code userId} at a checkpoint. */
     public synchronized Map<String, String> computeExpectedRows(String userId, long checkpointId) {
         Map<String, Write> documents = new HashMap<>();
-        events.stream()
+        List<Event> earlierEvents = events.stream()
                 .takeWhile(event -> !(event instanceof Bump bump && bump.checkpointId() == checkpointId))
-                .forEach(event -> {
-                    if (event instanceof Write write) {
-                        documents.put(write.collection() + "/" + write.id(), write);
-                    }
-                });
+                .toList();
+        boolean hasAlternateRules =
+                earlierEvents.stream().filter(RulesChange.class::isInstance).count() % 2 == 1;
+        earlierEvents.forEach(event -> {
+            if (event instanceof Write write) {
+                documents.put(write.collection() + "/" + write.id(), write);
+            }
+        });
         documents.values().removeIf(write -> write.content() == null);
         List<String> crews = documents.values().stream()
                 .filter(write -> write.collection().equals("memberships")
@@ -99,8 +114,10 @@ public final class ModelSource {
                 .values()
                 .removeIf(write -> !switch (write.collection()) {
                     case "jobs" -> write.owner().equals(userId);
-                    case "shifts" -> crews.contains(write.owner());
-                    default -> write.collection().equals("notices");
+                    case "shifts" -> hasAlternateRules ? write.owner().equals(userId) : crews.contains(write.owner());
+                    default ->
+                        write.collection().equals("notices")
+                                && (!hasAlternateRules || write.owner().equals(userId));
                 });
         return new TreeMap<>(Maps.transformValues(documents, Write::content));
     }

@@ -4,6 +4,8 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
@@ -22,6 +24,7 @@ import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.compression.RowCompressor;
@@ -30,6 +33,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.bson.RawBsonDocument;
 
 /** A replicator with its log and its storage. Callers hold the lock of the {@link ModelCluster}, or use one thread. */
@@ -45,6 +50,9 @@ public final class ModelStream {
     private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
     private final Map<String, List<BucketRow>> rowsByDocument = new HashMap<>();
     private final ListMultimap<String, Operation> operationsByBucket = ArrayListMultimap.create();
+    private final Map<String, ModelSource.Write> lastWrites = new TreeMap<>();
+    private SyncRules rules = RULES;
+    private int appliedRevision;
     private int consumedEventCount;
     private long lastOpId;
     private long lastBumpId;
@@ -107,6 +115,34 @@ public final class ModelStream {
             isSnapshotHeld = true;
             appendEntry(getHead().checkpointId(), StreamState.RESNAPSHOTTING, List.of(), List.of());
         }
+    }
+
+    /** Adds the next revision to the metadata and scans with it. The snapshot lasts until {@link #finishResnapshot}. */
+    public void changeRules() {
+        consumeEvents(Integer.MAX_VALUE);
+        source.recordRulesChange();
+        appliedRevision++;
+        var next = new StreamRules(
+                new StreamId(appliedRevision),
+                appliedRevision,
+                appliedRevision + 1,
+                appliedRevision % 2 == 1 ? ModelSource.ALTERNATE_RULES : ModelSource.RULES,
+                Map.of());
+        StreamRecord previous =
+                metadata.getSnapshot().get(StreamRecord.TABLE.getKey(id)).orElseThrow();
+        StreamRecord record = previous.withHistory(previous.getHistoryOrInitial()
+                .withPublished(getHead().rules().published())
+                .withRevision(next, false));
+        metadata.update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(id), record));
+        rules = record.compileRules(next, "app");
+        isSnapshotHeld = true;
+        appendEntry(getHead().checkpointId(), StreamState.RESNAPSHOTTING, List.of(), List.of());
+        List<Operation> operations = new ArrayList<>();
+        List.copyOf(lastWrites.values()).stream()
+                .filter(write -> Set.of("notices", "memberships").contains(write.collection()))
+                .forEach(write -> evaluateWrite(write, operations));
+        operations.forEach(operation -> operationsByBucket.put(operation.bucket(), operation));
+        appendEntry(getHead().checkpointId(), StreamState.RESNAPSHOTTING, operations, List.of());
     }
 
     /** Lets the next bump end the snapshot. */
@@ -198,12 +234,13 @@ public final class ModelStream {
     }
 
     private void evaluateWrite(ModelSource.Write write, List<Operation> operations) {
+        lastWrites.put(write.collection() + "/" + write.id(), write);
         List<BucketRow> rows = List.of();
         if (write.content() != null) {
             String json = Json.encode(Map.of("_id", write.id(), "owner", write.owner(), "content", write.content()))
                     .toUtf8();
             var bson = RawBsonDocument.parse(json).getByteBuffer();
-            rows = RULES.evaluateDocument(write.collection(), Bytes.wrap(bson.array(), 0, bson.remaining()));
+            rows = rules.evaluateDocument(write.collection(), Bytes.wrap(bson.array(), 0, bson.remaining()));
         }
 
         for (BucketRow previous : Objects.requireNonNullElse(
@@ -233,8 +270,14 @@ public final class ModelStream {
             long checkpointId, StreamState state, List<Operation> operations, List<ObservedRequest> requests) {
         long checkpointIndex =
                 checkpointId > getHead().checkpointId() ? log.size() : getHead().checkpointIndex();
+        var revisions = new RulesRevisions(
+                appliedRevision,
+                checkpointId > getHead().checkpointId()
+                        ? appliedRevision
+                        : getHead().rules().published());
         log.add(new FeedEntry(
-                new StreamHead(new LogPosition(log.size(), 0), lastOpId, checkpointId, checkpointIndex, state),
+                new StreamHead(
+                        new LogPosition(log.size(), 0), lastOpId, checkpointId, checkpointIndex, state, revisions),
                 operations,
                 requests));
     }

@@ -57,7 +57,8 @@ final class Simulation {
                     cluster,
                     cluster,
                     cluster::readLatest,
-                    stream -> CompletableFuture.completedFuture(ModelStream.RULES::resolveBuckets),
+                    (stream, rules) ->
+                            CompletableFuture.completedFuture(stream.compileRules(rules, "app")::resolveBuckets),
                     streamId -> new RowDecompressor(streamId, createLaggingMetadata()),
                     task -> scheduleTask(resolutionMillis, task),
                     () -> MILLISECONDS.toNanos(nowMillis),

@@ -52,6 +52,7 @@ public final class CursorRouter {
     }
 
     private final StreamId streamId;
+    private final StreamId rulesId;
     private final DirectSource source;
     private final IngestEnvironment environment;
 
@@ -77,8 +78,10 @@ public final class CursorRouter {
     @GuardedBy("this")
     private List<NodeId> lackingSpools = List.of();
 
-    public CursorRouter(StreamId streamId, DirectSource source, IngestEnvironment environment) {
+    /** {@code rulesId} selects the spools' filter. A spool that does not know it yet refuses the cursor's requests. */
+    public CursorRouter(StreamId streamId, StreamId rulesId, DirectSource source, IngestEnvironment environment) {
         this.streamId = streamId;
+        this.rulesId = rulesId;
         this.source = source;
         this.environment = environment;
     }
@@ -106,7 +109,7 @@ public final class CursorRouter {
      * stream keeps waiting.
      */
     private CompletableFuture<Boolean> isReaderExpected(SentinelId position) {
-        var report = new SilenceReport(streamId, position);
+        var report = new SilenceReport(rulesId, position);
         CompletableFuture<Boolean> hasLiveReader = completedFuture(false);
         for (NodeId node : environment.listSpools()) {
             hasLiveReader = environment
@@ -129,14 +132,14 @@ public final class CursorRouter {
     private CompletableFuture<AsyncCursor> openDirectCursor(@Nullable ResumePoint start) {
         return source.openCursor(start == null ? null : start.token())
                 .thenApply(cursor ->
-                        new DirectCursor(streamId, cursor, start == null ? null : start.sentinel(), environment));
+                        new DirectCursor(rulesId, cursor, start == null ? null : start.sentinel(), environment));
     }
 
     private CompletableFuture<AsyncCursor> openSpoolCursor(
             @Nullable SentinelId sentinel, long openIndex, boolean isSilent) {
         return source.prepareCollections()
                 .thenCompose(unused -> sentinel == null
-                        ? HeadFinder.findHead(environment, new HeadRequest(streamId, 0, 0))
+                        ? HeadFinder.findHead(environment, new HeadRequest(rulesId, 0, 0))
                         : completedFuture(Optional.of(sentinel)))
                 .thenApply(first -> createSpoolCursor(first.orElse(null), openIndex, isSilent));
     }
@@ -216,7 +219,7 @@ public final class CursorRouter {
         // The streams divide themselves between the readers.
         NodeId firstChoice =
                 spools.get(Math.floorMod(streamId.value(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
-        var cursor = new SpoolCursor(streamId, start, firstChoice, rejectedSpools, environment);
+        var cursor = new SpoolCursor(rulesId, start, firstChoice, rejectedSpools, environment);
         if (isSilent) {
             // The stream's own timeout doubles, which would leave it waiting long after the last reader has become
             // stuck.

@@ -135,10 +135,10 @@ public final class SpoolNode implements AutoCloseable {
                         getNeededCounter(), isOvertaken() ? Long.MAX_VALUE : spool.getRecordingCounter()));
     }
 
-    /** Sets the streams for which the spool reads and keeps events. */
+    /** Sets the streams for which the spool reads and keeps events. The keys are the IDs of their rules, which requests carry. */
     public void setStreamFilters(Map<StreamId, StreamFilter> newStreamFilters) {
         streamFilters = newStreamFilters;
-        streamCounters.keySet().retainAll(newStreamFilters.keySet());
+        streamCounters.keySet().retainAll(listStreamIds());
         superviseReader();
     }
 
@@ -305,9 +305,16 @@ public final class SpoolNode implements AutoCloseable {
         }
     }
 
+    private List<StreamId> listStreamIds() {
+        return streamFilters.values().stream()
+                .map(StreamFilter::streamId)
+                .distinct()
+                .toList();
+    }
+
     /** A stream that has not reported since this node started may need everything. */
     private long getNeededCounter() {
-        return streamFilters.keySet().stream()
+        return listStreamIds().stream()
                 .mapToLong(streamId -> streamCounters.getOrDefault(streamId, 0L))
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -333,7 +340,7 @@ public final class SpoolNode implements AutoCloseable {
     private SpoolStatus buildStatus(long limit) {
         long lastCounter = spool.getLastCounter();
         List<SpoolStatus.Backlog> backlogs = new ArrayList<>();
-        for (StreamId streamId : streamFilters.keySet()) {
+        for (StreamId streamId : listStreamIds()) {
             long counter = streamCounters.getOrDefault(streamId, 0L);
             long bytes = spool.getBytesAfter(counter);
             long remainingBytes = counter < spool.getEvictedCounter() ? 0 : Math.max(0, limit - bytes);

@@ -1,6 +1,7 @@
 package io.sentinelsync.ingest.protocol;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
@@ -9,11 +10,11 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events that one stream reads.
+ * The events that one stream reads under one revision of its rules.
  *
  * @param rowFilter returns false only for a document, given with its collection, that yields no row and is not rejected
  */
-public record StreamFilter(CollectionFilter collections, BiPredicate<String, Bytes> rowFilter) {
+public record StreamFilter(StreamId streamId, CollectionFilter collections, BiPredicate<String, Bytes> rowFilter) {
     /** Returns {@code event} as the stream receives it, or null. An excluded document loses its body, like a deleted one. */
     @Nullable
     ChangeEvent filterEvent(ChangeEvent event) {

@@ -104,7 +104,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         this.stateMachine = stateMachine;
         this.executor = executor;
         router = source.createRouter();
-        scans = new ScanClient(stream.id(), context.scans());
+        scans = new ScanClient(source.getStreamRules().id(), context.scans());
         streamId = stream.id();
         ruleSet = stream.ruleSet();
         MeterRegistry registry = context.cluster().getMeterRegistry();
@@ -122,6 +122,10 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
                 random,
                 this,
                 System.nanoTime());
+        int revision = source.getStreamRules().revision();
+        if (revision != stateMachine.getState().progress().rules().applied()) {
+            protocol.replaceUnknownRules(revision, System.nanoTime());
+        }
         Future<?> timer = PeriodicTasks.scheduleTask(
                 executor,
                 () -> callProtocol((unused, nowNanos) -> handleTimer(nowNanos)),
@@ -131,7 +135,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         termination.whenComplete((unused, failure) -> timer.cancel(false));
     }
 
-    /** Completes when the leader has stopped: normally after {@link #close}, otherwise with the failure. */
+    /** Completes when the leader has stopped: normally after {@link #close} or a change of rules, otherwise with the failure. */
     public CompletableFuture<Void> getTermination() {
         return termination;
     }
@@ -144,6 +148,12 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     /** Returns whether the stream reads the spools, not a cursor of its own. */
     public boolean usesSpools() {
         return router.usesSpools();
+    }
+
+    /** Changes the stream's rules in place if {@code stream} has later ones. */
+    public void observeRules(StreamRecord stream) {
+        source.findRulesChange(stream)
+                .ifPresent(change -> callProtocol((unused, nowNanos) -> protocol.requestRulesChange(change)));
     }
 
     /** Makes {@code call} unless the leader has stopped. An exception stops it, because its state is then unknown. */
@@ -264,6 +274,11 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     @Override
     public void scheduleTimer(long deadlineNanos) {
         executor.schedule(() -> callProtocol(StreamProtocol::onTimer), deadlineNanos - System.nanoTime(), NANOSECONDS);
+    }
+
+    @Override
+    public void restartLeader() {
+        close();
     }
 
     @Override

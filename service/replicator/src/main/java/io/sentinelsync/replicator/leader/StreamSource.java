@@ -2,17 +2,19 @@ package io.sentinelsync.replicator.leader;
 
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.CollectionPoll;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.replicator.protocol.RulesChange;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.scan.CollectionSplitter;
 import io.sentinelsync.replicator.scan.ScanClient;
-import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.plan.PlanDifference;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.ChangeEvent;
@@ -23,26 +25,29 @@ import io.sentinelsync.source.Source;
 import io.sentinelsync.stream.compression.RowCompressor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
-/** The source as one stream's rules see it. Thread-safe; every method can block. */
+/** The source as one revision of a stream's rules sees it. Thread-safe; every method can block. */
 public final class StreamSource {
     private final StreamId streamId;
+    private final StreamRules streamRules;
+    private final CompiledRules rules;
+    private final String database;
     private final Source source;
     private final IngestService ingest;
     private final CollectionSplitter splitter;
     private final CollectionFilter filter;
     private final DocumentEvaluator evaluator;
 
-    public StreamSource(ReplicatorContext context, StreamRecord stream) {
+    public StreamSource(ReplicatorContext context, StreamRecord stream, StreamRules streamRules) {
+        this.streamRules = streamRules;
+        database = context.settings().database();
         streamId = stream.id();
         source = context.source();
         ingest = context.ingest();
         splitter = context.scans().getSplitter();
-        SyncRules rules = RulesCompiler.compileRules(
-                stream.checkBucketFormat().rulesText(),
-                stream.ruleSet(),
-                context.settings().database());
+        rules = stream.compileRules(streamRules, database);
         filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())
                 .withDocumentFilters(rules::getScanFilter);
         Metadata metadata = context.cluster().getMetadata();
@@ -54,8 +59,24 @@ public final class StreamSource {
                         streamId, metadata, context.resources().getBlockingPool())::compressRow);
     }
 
+    StreamRules getStreamRules() {
+        return streamRules;
+    }
+
+    /** Returns the change from this object's rules to the latest ones of {@code stream}, unless those are no later. */
+    Optional<RulesChange> findRulesChange(StreamRecord stream) {
+        return Optional.of(stream.getLatestRules())
+                .filter(latest -> latest.revision() > streamRules.revision())
+                .map(latest -> new RulesChange(
+                        latest.revision(),
+                        latest.version(),
+                        new PlanDifference(
+                                rules.getPlan(),
+                                stream.compileRules(latest, database).getPlan())::affectsCollection));
+    }
+
     CursorRouter createRouter() {
-        return ingest.createRouter(streamId, filter);
+        return ingest.createRouter(streamId, streamRules.id(), filter);
     }
 
     List<StreamEvent> evaluateEvents(List<ChangeEvent> events) {

@@ -32,7 +32,12 @@ public record AppliedState(StreamHead head, StreamProgress progress) {
         var position = new LogPosition(index, encoded.computeHash());
         return new AppliedState(
                 new StreamHead(
-                        position, progress.lastOpId(), progress.checkpointId(), checkpointIndex, progress.state()),
+                        position,
+                        progress.lastOpId(),
+                        progress.checkpointId(),
+                        checkpointIndex,
+                        progress.state(),
+                        progress.rules()),
                 progress);
     }
 

@@ -14,6 +14,10 @@ public record Reason(String code, String message) {
         return new Reason(coded.getCode(), coded.getMessage());
     }
 
+    public boolean hasCode(ErrorCode expected) {
+        return code.equals(expected.name());
+    }
+
     public ErrorCode toErrorCode() {
         return this::code;
     }

@@ -2,6 +2,7 @@ package io.sentinelsync.replicator.log;
 
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamState;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +21,14 @@ public record StreamProgress(
         long changeCount,
         long operationCount,
         long rejectedDocumentCount,
-        @Nullable ResumePosition position) {
+        @Nullable ResumePosition position,
+        RulesRevisions rules) {
 
     public static final StreamProgress INITIAL =
-            new StreamProgress(StreamState.SNAPSHOTTING, 0, 0, 0, 0, 0, 0, 0, null);
+            new StreamProgress(StreamState.SNAPSHOTTING, 0, 0, 0, 0, 0, 0, 0, null, RulesRevisions.INITIAL);
 
     void writeTo(BinaryWriter writer) {
-        state.writeTo(writer);
+        rules.writeWithState(state, writer);
         writer.writeVarLong(lastOpId)
                 .writeVarLong(checkpointId)
                 .writeVarLong(highestCounter)
@@ -41,8 +43,9 @@ public record StreamProgress(
     }
 
     static StreamProgress readFrom(BinaryReader reader) {
+        RulesRevisions.WithState first = RulesRevisions.readWithState(reader);
         return new StreamProgress(
-                StreamState.readFrom(reader),
+                first.state(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
@@ -50,6 +53,7 @@ public record StreamProgress(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readBoolean() ? ResumePosition.readFrom(reader) : null);
+                reader.readBoolean() ? ResumePosition.readFrom(reader) : null,
+                first.revisions());
     }
 }

@@ -30,10 +30,8 @@ public final class ChunkComparison {
 
     /**
      * All differences up to {@code end}, exclusive, in key order.
-     *
-     * @param hasDocuments whether the index or the source has any document there
      */
-    public record Page(List<Difference> differences, Bytes end, boolean hasDocuments) {}
+    public record Page(List<Difference> differences, Bytes end) {}
 
     /** {@code hash} is that of the chunk's record, or null if the chunk lacks the key. */
     private record Mismatch(
@@ -46,7 +44,6 @@ public final class ChunkComparison {
     private final int maxIndexCount;
     private final List<Mismatch> mismatches = new ArrayList<>();
     private Bytes end;
-    private boolean hasDocuments;
 
     /** A chunk takes several pages if the index has about {@code pageBytes} more entries for its keys than the source. */
     ChunkComparison(ChunkDigest digest, IndexOverlay.RangeView index, long pageBytes) {
@@ -64,7 +61,6 @@ public final class ChunkComparison {
     public BitSet compareHashes() {
         IndexOverlay.Page page = index.readPage(maxIndexCount);
         end = page.end();
-        hasDocuments = !page.entries().isEmpty() || digest.scannedCount() > 0;
         Deque<Map.Entry<Bytes, Bytes>> indexed = new ArrayDeque<>(page.entries().entrySet());
         var selection = new BitSet();
         var reader = new BinaryReader(digest.entries());
@@ -114,7 +110,7 @@ public final class ChunkComparison {
                         mismatch.indexKey(), mismatch.previous(), document.indexRecord(), document.rows()));
             }
         }
-        return new Page(differences, end, hasDocuments);
+        return new Page(differences, end);
     }
 
     private void addRemovals(Deque<Map.Entry<Bytes, Bytes>> indexed, Bytes endKey) {

@@ -54,7 +54,6 @@ final class ChunkScan {
     private Bytes pageEnd = Bytes.EMPTY;
     private Deque<Difference> differences = new ArrayDeque<>();
     private long reservedBytes;
-    private boolean hasDocuments;
 
     /** Requires that no document event has been applied since {@code lowWatermark}. */
     ChunkScan(long id, SentinelId lowWatermark, List<PendingRange> offeredRanges) {
@@ -127,7 +126,6 @@ final class ChunkScan {
     void holdPage(ChunkComparison.Page page) {
         phase = Phase.COMPARED;
         pageEnd = page.end();
-        hasDocuments = page.hasDocuments();
         differences = new ArrayDeque<>(page.differences());
         reservedBytes = Math.min(
                 reservedBytes,
@@ -161,11 +159,6 @@ final class ChunkScan {
 
     boolean isMergeable(BarrierScheduler barriers) {
         return phase == Phase.COMPARED && !awaitsSentinel() && barriers.isObserved(barrierIndex);
-    }
-
-    /** Returns whether the last page had any document, in the index or in the source. */
-    boolean hasDocuments() {
-        return hasDocuments;
     }
 
     long getId() {

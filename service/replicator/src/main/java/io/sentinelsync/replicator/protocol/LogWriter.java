@@ -4,6 +4,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.LogEntry;
+import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.stream.StreamState;
@@ -60,6 +61,11 @@ final class LogWriter {
     /** Early entries do not count, because a checkpoint must not wait for the commit of its own operations. */
     boolean canAppendCheckpoint() {
         return uncommittedEntries.size() - earlyEntryCount < MAX_PIPELINED_CHECKPOINTS;
+    }
+
+    /** Adds {@code event} to the history when the next entry commits. */
+    void recordOnCommit(Reason event) {
+        addCommitAction(() -> effects.recordEvent(event));
     }
 
     void appendEntry(@Nullable ResumePosition position, boolean isCompressed) {

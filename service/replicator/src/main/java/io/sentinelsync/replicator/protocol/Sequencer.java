@@ -17,6 +17,7 @@ import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ final class Sequencer {
     private List<Operation> operations = new ArrayList<>();
     private long pendingBytes;
     private StreamState state;
+    private RulesRevisions rules;
     private long lastOpId;
     private long documentOpId;
     private long checkpointId;
@@ -51,6 +53,7 @@ final class Sequencer {
         this.ruleSet = ruleSet;
         this.index = index;
         state = logged.state();
+        rules = logged.rules();
         lastOpId = logged.lastOpId();
         checkpointId = logged.checkpointId();
         loggedCheckpointId = logged.checkpointId();
@@ -147,12 +150,25 @@ final class Sequencer {
     void beginSnapshot() {
         if (state == StreamState.STREAMING) {
             state = StreamState.RESNAPSHOTTING;
-            resnapshotCount++;
         }
         checkpointId = loggedCheckpointId;
         hasDataToPublish = false;
         answeredRequests.clear();
         unansweredRequests.clear();
+    }
+
+    void countResnapshot() {
+        resnapshotCount++;
+    }
+
+    /** Requires a snapshot in progress, so that no checkpoint mixes the rows of two revisions. */
+    void applyRules(int revision) {
+        checkState(state != StreamState.STREAMING, "revision=%s cannot be applied in state=%s", revision, state);
+        rules = new RulesRevisions(revision, rules.published());
+    }
+
+    int getAppliedRevision() {
+        return rules.applied();
     }
 
     void retireStream() {
@@ -166,6 +182,9 @@ final class Sequencer {
 
     /** Returns everything since the previous entry; {@code position} must be that of the last applied event. */
     LogEntry finishEntry(long predecessorHash, @Nullable ResumePosition position) {
+        if (checkpointId != loggedCheckpointId) {
+            rules = new RulesRevisions(rules.applied(), rules.applied());
+        }
         var progress = new StreamProgress(
                 state,
                 lastOpId,
@@ -175,7 +194,8 @@ final class Sequencer {
                 changeCount,
                 operationCount,
                 rejectedDocumentCount,
-                position);
+                position,
+                rules);
         var entry = new LogEntry(predecessorHash, progress, answeredRequests, operations, index.finishEntry());
         answeredRequests = new ArrayList<>();
         operations = new ArrayList<>();

@@ -84,13 +84,18 @@ final class SnapshotScanner {
 
     /** Discards all progress: a finished range is correct only while the stream has missed no event since its scan. */
     void restartSnapshot(Reason newReason, long nowNanos) {
-        Set<String> scope = new TreeSet<>(catalog.getIdentities().keySet());
-        ranges.listRanges().forEach(range -> scope.add(range.collection()));
-        rescanCollections(scope, nowNanos);
+        rescanCollections(listCollections(), nowNanos);
         discardReads(nowNanos);
         readFailures.recordSuccess();
         pollHealth.clearFailures();
         setReason(newReason, true);
+    }
+
+    /** Returns the collections that are scanned in whole or in part. The next poll plans a scan of any other. */
+    Set<String> listCollections() {
+        Set<String> collections = new TreeSet<>(catalog.getIdentities().keySet());
+        ranges.listRanges().forEach(range -> collections.add(range.collection()));
+        return collections;
     }
 
     /** Makes the next poll plan a scan of each collection in {@code scope}, and returns whether any progress is lost. */
@@ -247,7 +252,9 @@ final class SnapshotScanner {
                 replacedCollections = catalog.widenScope(Set.of(digest.range().collection()));
             }
         });
-        if (scan.hasDocuments()) {
+        // The index has documents here if the chunk has records, or if a verification has left differences in place.
+        // Other documents of the source do not count: a collection that the rules no longer read still has those.
+        if (digest.entries().length() > 0 || !replacedCollections.isEmpty()) {
             catalog.markIndexed(digest.range().collection());
         }
         isPlanChanged = true;
@@ -296,6 +303,10 @@ final class SnapshotScanner {
                     scannedBytes);
             sequencer.addIndexChange(plan.toIndexChange(effects.hasFeatureLevel2()));
         }
+    }
+
+    Reason getReason() {
+        return reason;
     }
 
     Reason describeCompletion() {

@@ -53,6 +53,9 @@ public interface StreamEffects {
     /** Schedules a call of {@link StreamProtocol#onTimer} at {@code deadlineNanos}, besides the periodic ones. */
     void scheduleTimer(long deadlineNanos);
 
+    /** Discards this protocol instance, and starts one from the applied state, with the rules that it names. */
+    void restartLeader();
+
     void recordEvent(Reason event);
 
     /** Reports that a checkpoint at or after this leader's first barrier has committed. */

@@ -24,7 +24,6 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * StreamEffects} for the I/O that follows. Time drives only pacing and retries (I2). Not thread-safe.
  *
  * <p>Logged transitions: SNAPSHOTTING or RESNAPSHOTTING to STREAMING, at the first sentinel event at which the scans are
- * complete; STREAMING to RESNAPSHOTTING, when events may have been missed (I10); any state to RETIRED, on request.
+ * complete; STREAMING to RESNAPSHOTTING, when events may have been missed (I10) or the rules change; any state to RETIRED, on request.
  */
 public final class StreamProtocol {
     /** The period at which the caller invokes {@link #onTimer}. */
@@ -59,6 +58,7 @@ public final class StreamProtocol {
     private final FenceTracker fences;
     private final CommitPacer pacer;
     private final SnapshotScanner scanner;
+    private final SnapshotTransitions snapshots;
     private final SentinelValidator validator;
     private ResourceLimits limits;
     private long floorCheckpointId;
@@ -99,14 +99,9 @@ public final class StreamProtocol {
         fences = new FenceTracker(streamId, barriers);
         pacer = new CommitPacer(settings, effects, nowNanos);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
+        snapshots = new SnapshotTransitions(
+                sequencer, scanner, position, cursor, barriers, log, effects, this::appendEntry);
         validator = new SentinelValidator(effects);
-    }
-
-    /** Returns the event for a re-snapshot that starts because of {@code cause}. */
-    public static Reason describeResnapshot(Reason cause) {
-        return new Reason(
-                cause.code(),
-                cause.message() + " The stream re-snapshots; clients keep the last checkpoint until it completes.");
     }
 
     public void onTimer(long nowNanos) {
@@ -221,9 +216,21 @@ public final class StreamProtocol {
     public void requestResnapshot(Runnable onCommitted, long nowNanos) {
         checkState(!isRetired(), "A retired stream cannot re-snapshot.");
         log.addCommitAction(onCommitted);
-        restartSnapshot(
+        snapshots.restartSnapshot(
                 Reason.of(ReplicatorError.RESNAPSHOT_REQUESTED, "An operator requested a re-snapshot."), nowNanos);
         advanceState(nowNanos);
+    }
+
+    /** Changes the rules in place, unless {@code change} is already requested or logged. */
+    public void requestRulesChange(RulesChange change) {
+        snapshots.requestRulesChange(change);
+    }
+
+    /** Must be the first call if the caller's rules have another {@code revision} than the one that the log names. */
+    public void replaceUnknownRules(int revision, long nowNanos) {
+        if (!isRetired()) {
+            snapshots.replaceUnknownRules(revision, nowNanos);
+        }
     }
 
     /** Appends the last entry of the log and stops reading the source. */
@@ -231,7 +238,7 @@ public final class StreamProtocol {
         if (!isRetired()) {
             cursor.closeCursor(nowNanos);
             sequencer.retireStream();
-            recordOnCommit(RETIREMENT);
+            log.recordOnCommit(RETIREMENT);
             appendEntry(nowNanos);
         }
     }
@@ -287,6 +294,11 @@ public final class StreamProtocol {
         return fences.getFenceToLift();
     }
 
+    /** Returns whether a snapshot is in progress that has another cause than new rules. */
+    public boolean isRepairingLoss() {
+        return !snapshots.hasLostNothing();
+    }
+
     public boolean isRetired() {
         return sequencer.getState() == StreamState.RETIRED;
     }
@@ -323,7 +335,7 @@ public final class StreamProtocol {
             return;
         }
         switch (position.observeChange(event.computeHash())) {
-            case APPLY -> rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
+            case APPLY -> snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
             case RESNAPSHOT -> handleMismatch(nowNanos);
             case DISCARD -> {}
         }
@@ -348,7 +360,7 @@ public final class StreamProtocol {
                 if (problem == null) {
                     applySentinel(event, (SentinelDocument) event.content(), isOwnBarrier, nowNanos);
                 } else if (previous != null) {
-                    restartSnapshot(problem, nowNanos);
+                    snapshots.restartSnapshot(problem, nowNanos);
                 }
             }
             case RESNAPSHOT -> handleMismatch(nowNanos);
@@ -378,11 +390,14 @@ public final class StreamProtocol {
                 log.addCommitAction(effects::confirmRecovery);
             }
             if (!isStreaming) {
-                recordOnCommit(scanner.describeCompletion());
+                log.recordOnCommit(scanner.describeCompletion());
             }
             if (isFirstOfTerm || !isStreaming || isAtOrBelowFloor()) {
                 appendEntry(nowNanos);
             }
+        }
+        if (snapshots.changeRulesIfDue(nowNanos)) {
+            return;
         }
         mergeChunks(nowNanos);
         startReads(sentinel, nowNanos);
@@ -421,41 +436,15 @@ public final class StreamProtocol {
 
     private void handleLostPosition(ServiceException cause, long nowNanos) {
         if (position.hasPosition()) {
-            restartSnapshot(Reason.fromFailure(cause), nowNanos);
+            snapshots.restartSnapshot(Reason.fromFailure(cause), nowNanos);
         } else {
             recordCursorFailure(cause, nowNanos);
         }
     }
 
-    private void restartSnapshot(Reason reason, long nowNanos) {
-        Reason event = sequencer.getState() == StreamState.STREAMING
-                ? describeResnapshot(reason)
-                : new Reason(reason.code(), reason.message() + " The incomplete snapshot starts again.");
-        cursor.closeCursor(nowNanos);
-        position.discardPosition();
-        sequencer.beginSnapshot();
-        scanner.restartSnapshot(reason, nowNanos);
-        recordOnCommit(event);
-        appendEntry(nowNanos);
-    }
-
-    /** Starts a snapshot of {@code scope}, or adds it to the incomplete one. The position and other scans stay valid. */
-    private void rescanCollections(Collection<String> scope, Reason cause, long nowNanos) {
-        boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
-        var reason = new Reason(cause.code(), "%s The scan covers collections=%s.".formatted(cause.message(), scope));
-        boolean hasLostProgress = scanner.rescanCollections(scope, nowNanos);
-        // A run of updates without post-images is one cause, and takes one entry and one event.
-        if (isStreaming || hasLostProgress) {
-            scanner.setReason(reason, isStreaming);
-            sequencer.beginSnapshot();
-            recordOnCommit(isStreaming ? describeResnapshot(reason) : reason);
-            appendEntry(nowNanos);
-        }
-    }
-
     /** Takes every step that the last input made possible. */
     private void advanceState(long nowNanos) {
-        if (isRetired()) {
+        if (isRetired() || snapshots.isSuperseded()) {
             return;
         }
         mergeChunks(nowNanos);
@@ -512,7 +501,7 @@ public final class StreamProtocol {
                 return;
             }
         }
-        rescanCollections(
+        snapshots.rescanCollections(
                 scanner.getReplacedCollections(),
                 Reason.of(
                         ReplicatorError.COLLECTION_REPLACED,
@@ -544,10 +533,6 @@ public final class StreamProtocol {
                 && 8 * sequencer.getPendingBytes() >= limits.getEntryBytes()
                 && effects.hasFeatureLevel2();
         log.appendEntry(position.getPosition(), isCompressed);
-    }
-
-    private void recordOnCommit(Reason event) {
-        log.addCommitAction(() -> effects.recordEvent(event));
     }
 
     private boolean isAtOrBelowFloor() {

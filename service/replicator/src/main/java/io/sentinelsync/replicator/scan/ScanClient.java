@@ -36,7 +36,7 @@ public final class ScanClient {
     /** A worker can be alive but cut off from the source, connected to a lagging server, or unaware of a new stream. */
     private static final long AVOIDANCE_NANOS = SECONDS.toNanos(3);
 
-    private final StreamId streamId;
+    private final StreamId rulesId;
     private final ScanEnvironment environment;
 
     @GuardedBy("this")
@@ -46,15 +46,15 @@ public final class ScanClient {
     @GuardedBy("this")
     private Duration timeout = MIN_TIMEOUT;
 
-    public ScanClient(StreamId streamId, ScanEnvironment environment) {
-        this.streamId = streamId;
+    /** {@code rulesId} names the stream and the revision of its rules, so a worker never evaluates another revision. */
+    public ScanClient(StreamId rulesId, ScanEnvironment environment) {
+        this.rulesId = rulesId;
         this.environment = environment;
     }
 
     public CompletableFuture<Optional<ChunkDigest>> readChunk(ChunkRequest request) {
         long startNanos = environment.getNanos();
-        return callWorker(
-                        selectWorker(request.getChannel()), ScanMethods.READ_CHUNK, new ReadRequest(streamId, request))
+        return callWorker(selectWorker(request.getChannel()), ScanMethods.READ_CHUNK, new ReadRequest(rulesId, request))
                 .thenApply(digest -> {
                     if (digest.isPresent()) {
                         recordRead(Duration.ofNanos(environment.getNanos() - startNanos));
@@ -112,7 +112,7 @@ public final class ScanClient {
         return callWorker(
                 digest.worker(),
                 ScanMethods.READ_ROWS,
-                new RowsRequest(streamId, digest.range().channel(), digest.readId(), selection, isLast));
+                new RowsRequest(rulesId, digest.range().channel(), digest.readId(), selection, isLast));
     }
 
     private synchronized Duration getTimeout() {

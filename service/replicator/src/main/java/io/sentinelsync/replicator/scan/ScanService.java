@@ -25,7 +25,6 @@ import io.sentinelsync.replicator.protocol.EncodedChunk;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.Source;
@@ -43,7 +42,7 @@ import org.bson.BsonDocument;
 
 /** Runs this node's {@link ScanWorker} on the real source and network, and connects the node's leaders to all workers. */
 public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSource, AutoCloseable {
-    private record CompiledRules(SyncRules rules, DocumentEvaluator evaluator) {}
+    private record StreamEvaluator(StreamId streamId, SyncRules rules, DocumentEvaluator evaluator) {}
 
     private final ClusterContext cluster;
     private final Source source;
@@ -56,7 +55,8 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     /** Separate from the pool for change events, so that those never queue behind a chunk. */
     private final ExecutorService scanPool;
 
-    private final Cache<StreamId, CompiledRules> compiledRules =
+    /** By {@link StreamRules#id}, which is the ID in a leader's requests and names rules that never change. */
+    private final Cache<StreamId, StreamEvaluator> evaluators =
             CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(10)).build();
 
     private ScanService(ClusterContext cluster, Source source, ReplicatorSettings settings, Executor blockingPool) {
@@ -92,7 +92,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
                     BsonDocument filter =
                             allowsFilter ? findCommonFilter(streams, range.collection()) : new BsonDocument();
                     Chunk chunk = source.readChunk(
-                            streams.get(0), range.collection(), range.keys(), filter, maxDocumentCount);
+                            findStreamId(streams.get(0)), range.collection(), range.keys(), filter, maxDocumentCount);
                     sourceBytes.increment((double) chunk.countBytes());
                     return chunk;
                 },
@@ -194,23 +194,32 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
         return filters.size() == 1 ? filters.iterator().next() : new BsonDocument();
     }
 
-    private CompiledRules getRules(StreamId streamId) {
-        CompiledRules known = compiledRules.getIfPresent(streamId);
-        return known != null ? known : compiledRules.asMap().computeIfAbsent(streamId, this::compileRules);
+    private StreamEvaluator getRules(StreamId rulesId) {
+        StreamEvaluator known = evaluators.getIfPresent(rulesId);
+        return known != null ? known : evaluators.asMap().computeIfAbsent(rulesId, this::createEvaluator);
     }
 
-    private CompiledRules compileRules(StreamId streamId) {
+    private StreamEvaluator createEvaluator(StreamId rulesId) {
         Metadata metadata = cluster.getMetadata();
-        StreamRecord stream = metadata.getSnapshot()
-                .get(StreamRecord.TABLE.getKey(streamId))
-                .or(() -> metadata.readLatest().join().get(StreamRecord.TABLE.getKey(streamId)))
+        StreamRecord stream = StreamRecord.findByRulesId(metadata.getSnapshot(), rulesId)
+                .or(() -> StreamRecord.findByRulesId(metadata.readLatest().join(), rulesId))
                 .orElseThrow(() -> new ServiceException(
-                        ReplicatorError.STREAM_UNAVAILABLE, "streamId=%s has been deleted.".formatted(streamId)));
-        SyncRules rules =
-                RulesCompiler.compileRules(stream.checkBucketFormat().rulesText(), stream.ruleSet(), database);
-        return new CompiledRules(
+                        ReplicatorError.STREAM_UNAVAILABLE,
+                        "No stream has rules with rulesId=%s any more.".formatted(rulesId)));
+        SyncRules rules = stream.compileRules(stream.findRules(rulesId).orElseThrow(), database);
+        return new StreamEvaluator(
+                stream.id(),
                 rules,
                 new DocumentEvaluator(rules::evaluateDocument, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE)
                         .withCompression(new RowCompressor(stream.id(), metadata, blockingPool)::compressRow));
+    }
+
+    /** Returns the ID for the comment of a query. Rules that cannot be found must not fail the read of other streams. */
+    private StreamId findStreamId(StreamId rulesId) {
+        try {
+            return getRules(rulesId).streamId();
+        } catch (ServiceException e) {
+            return rulesId;
+        }
     }
 }

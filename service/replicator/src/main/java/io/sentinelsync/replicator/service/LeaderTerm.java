@@ -68,6 +68,7 @@ final class LeaderTerm implements AutoCloseable {
     private volatile @Nullable Reason failure;
     private volatile @Nullable Reason storageStall;
     private volatile long diskBytes;
+    private volatile boolean isRepairingLoss;
     private @Nullable SnapshotEventAuditor eventAuditor;
     private long failedAtIndex;
     private long periodCount;
@@ -95,6 +96,7 @@ final class LeaderTerm implements AutoCloseable {
                 stream,
                 member::getState,
                 this::getHealth,
+                () -> isRepairingLoss,
                 () -> diskBytes,
                 member::measureStorageLag);
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
@@ -150,10 +152,11 @@ final class LeaderTerm implements AutoCloseable {
             StreamLeader current = leader;
             if (current == null) {
                 eventAuditor = member.createEventAuditor();
-                current = member.createLeader(log);
-                leader = current;
+                current = startLeader();
             } else if (current.getTermination().isDone()) {
+                // A leader stops without a failure when it has logged a change of rules.
                 current.getTermination().join();
+                current = startLeader();
             }
             if (member.getState().head().position().index() > failedAtIndex) {
                 failure = null;
@@ -182,8 +185,24 @@ final class LeaderTerm implements AutoCloseable {
         }
     }
 
+    private StreamLeader startLeader() {
+        StreamLeader started = member.createLeader(log);
+        leader = started;
+        // Confirmations wait during a change of rules, so the next leader starts without waiting for the period.
+        started.getTermination()
+                .thenRunAsync(
+                        () -> {
+                            if (started.equals(leader)) {
+                                superviseLeader();
+                            }
+                        },
+                        executor);
+        return started;
+    }
+
     private void updateProtocol(StreamLeader current, boolean isViewStale) {
         MetadataSnapshot metadata = cluster.getMetadata().getSnapshot();
+        metadata.get(StreamRecord.TABLE.getKey(stream.id())).ifPresent(current::observeRules);
         boolean isSealRequested = metadata.get(StreamRecord.TABLE.getKey(stream.id()))
                 .map(StreamRecord::sealRequested)
                 .orElse(false);
@@ -214,6 +233,7 @@ final class LeaderTerm implements AutoCloseable {
             if (shouldSeal) {
                 protocol.sealStream(nowNanos);
             }
+            isRepairingLoss = protocol.isRepairingLoss();
             requireNonNull(eventAuditor).advanceAudit(protocol.getCommittedProgress());
             StreamFence fence = protocol.getFenceToLift();
             if (fence != null && !isSealRequested && fenceLift.isDone()) {

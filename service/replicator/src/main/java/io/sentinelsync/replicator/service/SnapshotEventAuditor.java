@@ -10,7 +10,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamProgress;
-import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.replicator.protocol.SnapshotTransitions;
 import io.sentinelsync.stream.StreamState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -89,7 +89,7 @@ final class SnapshotEventAuditor {
                 codes.lastIndexOf(snapshotReason.code()) > codes.lastIndexOf(ReplicatorError.SNAPSHOT_COMPLETED.name());
         // A further cause restarts a snapshot without counting as another, so only the history shows its event.
         if (lacksStart || (initial.state() == StreamState.RESNAPSHOTTING && !isOpenInHistory)) {
-            events.add(StreamProtocol.describeResnapshot(snapshotReason));
+            events.add(SnapshotTransitions.describeResnapshot(snapshotReason));
         }
         if (initial.state() == StreamState.STREAMING && (lacksStart || !coverage.completed() || isOpenInHistory)) {
             events.add(Reason.of(ReplicatorError.SNAPSHOT_COMPLETED, "The snapshot is complete and published."));

@@ -1,17 +1,21 @@
 package io.sentinelsync.replicator.service;
 
-import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.Liveness;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.index.RocksIndex;
@@ -40,7 +44,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's member of one stream: its document index, log and feeds, and a {@link LeaderTerm} while it leads. */
@@ -50,7 +53,6 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     private final RocksIndex index;
     private final StreamStateMachine stateMachine;
     private final StatusReporter statusReporter;
-    private final Supplier<StreamSource> source;
     private final FeedPublisher publisher;
     private final StorageLagTracker storageLag;
     private final ScheduledThreadPoolExecutor executor;
@@ -79,7 +81,8 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
             throw e;
         }
         // A follower compiles the rules now so that a takeover does not wait for it. A leader reports any failure.
-        member.executor.submit(member.source::get);
+        member.executor.submit(() ->
+                stream.compileRules(stream.getLatestRules(), context.settings().database()));
         member.executor.execute(member::startTermIfLeader);
         return member;
     }
@@ -96,7 +99,6 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         stateMachine =
                 new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
         statusReporter = new StatusReporter(stream.id(), context.cluster().getNodeId(), index);
-        source = Suppliers.memoize(() -> new StreamSource(context, stream));
         executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + stream.id()));
         storageLag = new StorageLagTracker(stateMachine.getFeedHead(), System.nanoTime());
         publisher = feedServer.addStream(
@@ -152,7 +154,26 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     StreamLeader createLeader(ReplicatedLog openLog) {
-        return new StreamLeader(context, stream, source.get(), openLog, stateMachine, index, executor);
+        return new StreamLeader(context, stream, createSource(), openLog, stateMachine, index, executor);
+    }
+
+    /** Uses the rules that the log names or, if the metadata has dropped those, the oldest later ones. */
+    private StreamSource createSource() {
+        int revision = getState().progress().rules().applied();
+        MetadataKey<StreamRecord> key = StreamRecord.TABLE.getKey(stream.id());
+        Metadata metadata = context.cluster().getMetadata();
+        StreamRecord local = metadata.getSnapshot().get(key).orElse(stream);
+        StreamRecord current = local.findRevision(revision).isPresent()
+                ? local
+                : metadata.readLatest().join().get(key).orElse(local);
+        StreamRules rules = current.listRules().stream()
+                .filter(candidate -> candidate.revision() >= revision)
+                .findFirst()
+                .orElseThrow(() -> new ServiceException(
+                        ReplicatorError.STREAM_UNAVAILABLE,
+                        "The metadata lacks the rules with revision=%d of streamId=%s. Remedy: deploy the rules with --migrate."
+                                .formatted(revision, stream.id())));
+        return new StreamSource(context, current, rules);
     }
 
     /** Call it before a leader starts. */

@@ -9,9 +9,11 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.StorageLag;
 import io.sentinelsync.replicator.protocol.StreamHealth;
+import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,6 +31,7 @@ final class StreamMeters implements AutoCloseable {
             StreamRecord stream,
             Supplier<AppliedState> state,
             Supplier<StreamHealth> health,
+            BooleanSupplier isRepairingLoss,
             LongSupplier diskBytes,
             Supplier<StorageLag> storageLag) {
         this.registry = registry;
@@ -39,7 +42,7 @@ final class StreamMeters implements AutoCloseable {
         addCounter("log.entries", () -> state.get().head().position().index());
         addGauge("rejected.documents", () -> (double) state.get().progress().rejectedDocumentCount());
         addGauge("snapshotting", () -> state.get().head().state() == StreamState.SNAPSHOTTING ? 1 : 0);
-        addGauge("resnapshotting", () -> state.get().head().state() == StreamState.RESNAPSHOTTING ? 1 : 0);
+        addGauge("resnapshotting", () -> isResnapshotting(state.get().head(), isRepairingLoss) ? 1 : 0);
         addGauge("stalled", () -> health.get().stall() == null ? 0 : 1);
         addGauge("lag.seconds", () -> health.get().lagNanos() / 1e9);
         addGauge("storage.lag.seconds", () -> storageLag.get().lagNanos() / 1e9);
@@ -60,5 +63,11 @@ final class StreamMeters implements AutoCloseable {
 
     private void addGauge(String name, DoubleSupplier value) {
         meters.add(Gauge.builder(PREFIX + name, value::getAsDouble).tags(tags).register(registry));
+    }
+
+    /** A scan that only new rules have caused raises no alert. */
+    private static boolean isResnapshotting(StreamHead head, BooleanSupplier isRepairingLoss) {
+        return head.state() == StreamState.RESNAPSHOTTING
+                && (!head.rules().isChanging() || isRepairingLoss.getAsBoolean());
     }
 }

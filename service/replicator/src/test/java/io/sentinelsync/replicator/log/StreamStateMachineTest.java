@@ -26,6 +26,7 @@ import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.feed.FeedError;
@@ -266,7 +267,8 @@ class StreamStateMachineTest {
                                 version,
                                 2 * version,
                                 0,
-                                position),
+                                position,
+                                RulesRevisions.INITIAL),
                         List.of(new ObservedRequest(1, version, checkpointId)),
                         List.of(
                                 new Operation(

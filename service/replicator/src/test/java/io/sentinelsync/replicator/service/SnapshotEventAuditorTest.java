@@ -14,6 +14,7 @@ import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.replicator.service.SnapshotEventAuditor.Coverage;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ class SnapshotEventAuditorTest {
                         new ClusterEvent(Instant.EPOCH, new NodeId("old"), code, STREAM_ID, ""));
             }
         });
-        var progress = new StreamProgress(state, 1, 1, 1, RESNAPSHOT_COUNT, 0, 0, 0, null);
+        var progress = new StreamProgress(state, 1, 1, 1, RESNAPSHOT_COUNT, 0, 0, 0, null, RulesRevisions.INITIAL);
         var auditor = new SnapshotEventAuditor(
                 cluster, STREAM_ID, progress, Reason.of(ReplicatorError.SENTINEL_GAP, "The counter skipped a value."));
 

@@ -4,6 +4,8 @@ import com.google.common.hash.Hashing;
 import io.sentinelsync.rules.bson.BsonTranscoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** The internal form of a rules file of any dialect. */
 public record Plan(List<BucketSource> sources, List<Definition> definitions, BsonTranscoder transcoder) {
@@ -15,6 +17,28 @@ public record Plan(List<BucketSource> sources, List<Definition> definitions, Bso
 
     /** Gives a connection the bucket {@code prefix[...]} for each result of {@code resolver}. */
     public record Grant(String prefix, int priority, Resolver resolver) {}
+
+    /** Returns this plan with each bucket prefix that is a key of {@code renames} replaced by its value. */
+    public Plan renamePrefixes(Map<String, String> renames) {
+        UnaryOperator<String> rename = prefix -> renames.getOrDefault(prefix, prefix);
+        return new Plan(
+                sources.stream()
+                        .map(source -> new BucketSource(
+                                rename.apply(source.prefix()), source.query(), source.ruleName(), source.line()))
+                        .toList(),
+                definitions.stream()
+                        .map(definition -> new Definition(
+                                definition.name(),
+                                definition.isDefault(),
+                                definition.grants().stream()
+                                        .map(grant -> new Grant(
+                                                rename.apply(grant.prefix()),
+                                                grant.priority(),
+                                                grant.resolver().renameLookups(rename)))
+                                        .toList()))
+                        .toList(),
+                transcoder);
+    }
 
     /** Hashes everything that affects rows or buckets, which excludes line numbers. */
     public String computeFingerprint() {

@@ -1,5 +1,6 @@
 package io.sentinelsync.rules.plan;
 
+import io.sentinelsync.rules.OutputTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,12 @@ public record RowQuery(
         Selection selection,
         int keyCount,
         @Nullable Projection projection) {
+    /** Returns the table or the lookup that receives the rows of {@code collection}. */
+    public OutputTable getTable(String collection) {
+        CollectionPattern pattern = getTablePattern();
+        return new OutputTable(pattern.isPrefix() ? collection : pattern.name(), projection == null);
+    }
+
     /** Returns the names that the table of a row can have: the alias, or else the collection. */
     public CollectionPattern getTablePattern() {
         return projection == null || projection.table() == null

@@ -46,6 +46,11 @@ public final class CompiledRules implements SyncRules {
         return plan;
     }
 
+    /** See {@link Plan#renamePrefixes}. */
+    public CompiledRules renamePrefixes(Map<String, String> renames) {
+        return renames.isEmpty() ? this : new CompiledRules(plan.renamePrefixes(renames), warnings);
+    }
+
     public Stream<BucketSource> streamSources(String collection) {
         return plan.sources().stream()
                 .filter(source -> source.query().collections().matchesCollection(collection));

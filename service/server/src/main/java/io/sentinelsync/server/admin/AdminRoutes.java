@@ -84,19 +84,30 @@ public final class AdminRoutes {
         router.addRoute("PUT /admin/rule-sets/:name", request -> {
             sentinel.checkOwnership();
             String name = request.getParameter("name");
-            int connectionCount = status.collectStatus(null).streams().stream()
-                    .filter(stream -> stream.ruleSet().equals(name))
-                    .mapToInt(ClusterStatus.StreamView::connectionCount)
-                    .sum();
-            return ruleSets.deployRules(name, request.decodeBody(RuleSets.DeployRequest.class), connectionCount);
+            return ruleSets.deployRules(
+                    name, request.decodeBody(RuleSets.DeployRequest.class), countConnections(status, name));
         });
+        // Not a field of the deployment, which a node of an earlier release would ignore and then deploy.
+        router.addRoute(
+                "POST /admin/rule-sets/:name/plan",
+                request -> ruleSets.planDeployment(
+                        request.getParameter("name"), request.decodeBody(RuleSets.DeployRequest.class)));
         router.addRoute(
                 "POST /admin/rule-sets/:name/migration",
                 request -> ruleSets.controlMigration(
-                        request.getParameter("name"), request.decodeBody(MigrationCommand.class)));
+                        request.getParameter("name"),
+                        request.decodeBody(MigrationCommand.class),
+                        () -> countConnections(status, request.getParameter("name"))));
         router.addCommand("DELETE /admin/rule-sets/:name", request -> {
             ruleSets.deleteRuleSet(request.getParameter("name"));
         });
+    }
+
+    private static int countConnections(StatusCollector status, String ruleSet) {
+        return status.collectStatus(null).streams().stream()
+                .filter(stream -> stream.ruleSet().equals(ruleSet))
+                .mapToInt(ClusterStatus.StreamView::connectionCount)
+                .sum();
     }
 
     public void addStreamRoutes(ClusterContext cluster, StorageAdmin storage) {

@@ -89,10 +89,13 @@ public final class MongoSource implements Source {
     }
 
     @Override
-    public void checkCollections(CollectionFilter filter) {
-        runRead(
-                catalogTimeout,
-                session -> new Catalog(session, clients.detectDialect(session)).listSupportedEntries(filter));
+    public List<String> checkCollections(CollectionFilter filter) {
+        return runRead(
+                        catalogTimeout,
+                        session -> new Catalog(session, clients.detectDialect(session)).listSupportedEntries(filter))
+                .stream()
+                .map(Catalog.Entry::name)
+                .toList();
     }
 
     private CursorHistory getHistory(StreamId streamId) {

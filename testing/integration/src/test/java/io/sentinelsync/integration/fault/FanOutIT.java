@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.bson.Document;
@@ -32,11 +33,12 @@ class FanOutIT extends FaultClusterFixture {
     @Test
     void storesEachVersionOnceAndServesNewClient() throws IOException {
         String firstContent = writeBulletin(List.of(USER_ID));
-        cluster.deployAndWait(RULES + """
+        cluster.getAdmin().deployRules(RULE_SET, RULES + """
                   bulletins:
                     auto_subscribe: true
                     query: SELECT _id AS id, content FROM bulletins WHERE auth.user_id() IN readers
-                """);
+                """, Map.of("migrate", true));
+        cluster.waitUntilServing(TIMEOUT);
         await().atMost(TIMEOUT)
                 .until(() -> Iterables.getLast(tablet.getCheckpoints()).rows().containsValue(firstContent));
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -148,6 +149,27 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
         releases.selectCurrent(2);
         restartNodes(List.of(node));
         checkContinuity();
+    }
+
+    /** The added query is first, so the compiler gives its buckets the name that the stored notes have. */
+    @Test
+    @Order(4)
+    void changesStoredStreamInPlaceAndKeepsItsBuckets() {
+        database.getCollection("sites").insertOne(new Document("_id", "site").append("content", "depot"));
+
+        JsonNode result = cluster.getAdmin()
+                .deployRules(
+                        RULE_SET,
+                        RULES.replace("query:", "queries:\n      - SELECT _id AS id, content FROM sites\n      -"),
+                        Map.of());
+
+        assertThat(result.path("inPlace").asBoolean()).as(result.toString()).isTrue();
+        waitForStream(stream -> stream.path("version").asInt() == 2);
+        restartNodes(listNodes());
+        Checkpoint checkpoint =
+                tablet.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join());
+        assertThat(checkpoint.rows()).containsEntry("sites/site", "depot").hasSizeGreaterThan(NOTE_COUNT);
+        assertThat(checkpoint.operationCount() - initialOperationCount).isLessThan(20);
     }
 
     private static Map<Path, HashCode> hashFiles(Path directory) throws IOException {

@@ -1,0 +1,63 @@
+package io.sentinelsync.control.migration;
+
+import com.google.common.collect.Sets;
+import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.rules.plan.PlanDifference;
+import io.sentinelsync.rules.runtime.CompiledRules;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The collections and tables that two versions of the rules treat differently. No I/O.
+ *
+ * @param collections those that either version reads
+ */
+record ChangeScope(CompiledRules before, CompiledRules after, Set<String> collections) {
+    PlanDifference getDifference() {
+        return new PlanDifference(before.getPlan(), after.getPlan());
+    }
+
+    /** Returns the collections that a change in place scans. */
+    List<String> listScannedCollections() {
+        return collections.stream()
+                .filter(getDifference()::affectsCollection)
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the tables that have rows from a collection which a change in place does not scan. */
+    Set<OutputTable> listTablesOutsideScan() {
+        return listTables(after, Sets.difference(collections, Set.copyOf(listScannedCollections())));
+    }
+
+    DeploymentPlan.Estimate createEstimate(long scanBytes, long sendBytes) {
+        Set<OutputTable> previous = listTables(before, collections);
+        Set<OutputTable> next = listTables(after, collections);
+        Set<OutputTable> common = Sets.intersection(previous, next);
+        Set<OutputTable> affected = collections.stream()
+                .flatMap(collection -> getDifference().listAffectedTables(collection).stream())
+                .collect(Collectors.toSet());
+        return new DeploymentPlan.Estimate(
+                formatNames(Sets.difference(common, affected)),
+                formatNames(Sets.difference(next, previous)),
+                formatNames(Sets.intersection(common, affected)),
+                formatNames(Sets.difference(previous, next)),
+                scanBytes,
+                sendBytes);
+    }
+
+    private static Set<OutputTable> listTables(CompiledRules rules, Set<String> collections) {
+        return collections.stream()
+                .flatMap(collection -> rules.streamSources(collection)
+                        .map(source -> source.query().getTable(collection)))
+                .collect(Collectors.toSet());
+    }
+
+    private static List<String> formatNames(Set<OutputTable> tables) {
+        return tables.stream()
+                .map(table -> table.lookup() ? table.name() + " (lookup)" : table.name())
+                .sorted()
+                .toList();
+    }
+}

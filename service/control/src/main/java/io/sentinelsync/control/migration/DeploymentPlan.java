@@ -1,0 +1,47 @@
+package io.sentinelsync.control.migration;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a deployment would do.
+ *
+ * @param reason why it uses {@code method}
+ * @param estimate null if the deployment scans nothing, or if the source could not be read
+ * @param holdReason why a change in place would be held. A migration is checked only after its scan
+ */
+public record DeploymentPlan(
+        Method method,
+        String reason,
+        @Nullable Estimate estimate,
+        @Nullable String holdReason) {
+    /** How the rules reach the clients. */
+    public enum Method {
+        UNCHANGED,
+        FIRST_SNAPSHOT,
+        IN_PLACE,
+        MIGRATION;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    /**
+     * The effect on the client tables and the lookups, and the work.
+     *
+     * @param scanBytes the size of the documents that are read from the source
+     * @param sendBytes the size of the rows that are new to their buckets. Each client of a bucket downloads them
+     */
+    public record Estimate(
+            List<String> keptTables,
+            List<String> addedTables,
+            List<String> changedTables,
+            List<String> removedTables,
+            long scanBytes,
+            long sendBytes) {}
+}

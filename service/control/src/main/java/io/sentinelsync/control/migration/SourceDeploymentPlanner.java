@@ -1,0 +1,272 @@
+package io.sentinelsync.control.migration;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.control.migration.DeploymentPlan.Estimate;
+import io.sentinelsync.control.migration.DeploymentPlan.Method;
+import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.SourceReader;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.service.ReplicatorClient;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.plan.Plan;
+import io.sentinelsync.rules.plan.PrefixMatcher;
+import io.sentinelsync.rules.runtime.CompiledRules;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import io.sentinelsync.stream.feed.Feeds;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** Plans deployments from the documents of the source and the stream's stored rows. Thread-safe. */
+public final class SourceDeploymentPlanner implements DeploymentPlanner {
+    /** A scan of this size takes about 1 s, which leaves 1 s for the barriers and polls around it. */
+    private static final long MAX_SCAN_BYTES = 100 << 20;
+
+    /** A smaller document costs a scan about as much as one of this size. */
+    private static final long MIN_DOCUMENT_COST_BYTES = 1 << 10;
+
+    private static final long ROW_COST_BYTES = 256;
+    private static final long COLLECTION_COST_BYTES = 1 << 20;
+    private static final int SAMPLE_DOCUMENT_COUNT = 100;
+    private static final int CHUNK_DOCUMENT_COUNT = 5000;
+
+    /** Outlasts an election in the source or the stream, which must not turn a small change into a migration. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+
+    /** The size of a collection, extrapolated from its first documents. */
+    private record CollectionSize(long documentCount, long sourceBytes, long clientBytes) {}
+
+    private final ClusterContext context;
+    private final Source source;
+    private final Feeds feeds;
+    private final BucketReader storage;
+    private final String database;
+    private final long maxScanBytes;
+
+    /** {@code scanBytesPerSecond} is the operator's limit on scans, or 0 for none. */
+    public SourceDeploymentPlanner(
+            ClusterContext context,
+            Source source,
+            Feeds feeds,
+            BucketReader storage,
+            String database,
+            long scanBytesPerSecond) {
+        this.context = context;
+        this.source = source;
+        this.feeds = feeds;
+        this.storage = storage;
+        this.database = database;
+        maxScanBytes = scanBytesPerSecond == 0 ? MAX_SCAN_BYTES : Math.min(MAX_SCAN_BYTES, scanBytesPerSecond);
+    }
+
+    @Override
+    public Decision planChange(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return planChangeOnce(active, rulesText, acceptsRowLoss, isDryRun);
+            } catch (ServiceException | CompletionException e) {
+                if (SourceException.hasKind(e, SourceException.Kind.MISCONFIGURED)
+                        || System.nanoTime() - deadlineNanos >= 0) {
+                    return decideMigration("A change in place cannot be planned: "
+                            + ServiceException.from(e).getMessage());
+                }
+                Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    @Override
+    public @Nullable Estimate estimateNewStream(@Nullable StreamRecord active, String rulesText) {
+        CompiledRules after = RulesCompiler.compileRules(rulesText, "rules", database);
+        CompiledRules before = active == null
+                ? new CompiledRules(
+                        new Plan(List.of(), List.of(), after.getPlan().transcoder()), List.of())
+                : active.compileRules(active.getLatestRules(), database);
+        try {
+            ChangeScope scope = createScope(
+                    before, after.renamePrefixes(PrefixMatcher.matchPrefixes(before.getPlan(), after.getPlan())));
+            List<CollectionSize> sizes = scope.collections().stream()
+                    .filter(after::readsCollection)
+                    .map(collection -> estimateSize(collection, after))
+                    .toList();
+            return scope.createEstimate(
+                    sizes.stream().mapToLong(CollectionSize::sourceBytes).sum(),
+                    sizes.stream().mapToLong(CollectionSize::clientBytes).sum());
+        } catch (ServiceException e) {
+            return null;
+        }
+    }
+
+    private Decision planChangeOnce(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
+        var replicator = new ReplicatorClient(context);
+        StreamStatus status = replicator.getStatus(active.id()).join();
+        if (status.state() == StreamState.STALLED) {
+            throw new ServiceException(ReplicatorError.STREAM_STALLED, "The stream is stalled. " + status.reason());
+        }
+        if (status.checkpointId() == 0) {
+            return decideMigration("The stream has not completed its first snapshot.");
+        }
+        StreamHead head = feeds.readLatestHead(active.id()).join();
+        StreamRules next = createRevision(active, rulesText);
+        // The holds compare with what clients have, which precedes the latest rules while another change is in
+        // progress.
+        StreamRules published = active.findRevision(head.rules().published()).orElse(active.getLatestRules());
+        ChangeScope scope = createScope(active.compileRules(published, database), active.compileRules(next, database));
+        List<String> collections = scope.listScannedCollections();
+
+        var cost = new ScanCost();
+        for (String collection : collections) {
+            CollectionSize size = estimateSize(collection, scope.after());
+            cost.addCollection();
+            cost.addDocuments(size.documentCount(), size.sourceBytes());
+            if (cost.isExcessive(0)) {
+                return decideLargeChange(collection);
+            }
+        }
+        // The statistics of a collection can be wrong, so the read has the same limit.
+        cost = new ScanCost();
+        var preview = new ChangePreview(scope);
+        for (String collection : collections) {
+            if (!previewCollection(active.id(), collection, preview, cost)) {
+                return decideLargeChange(collection);
+            }
+        }
+        List<String> holdReasons = acceptsRowLoss
+                ? List.of()
+                : preview.listHoldReasons(
+                        new UserSampler(context).sampleUsers(active.ruleSet()),
+                        new StoredBucketContents(storage, () -> ReadPoint.atCheckpoint(active.id(), head)),
+                        () -> replicator.estimateRowCounts(active.id()).join());
+        if (!isDryRun && holdReasons.isEmpty()) {
+            enablePostImages(scope.after());
+        }
+        return new Decision(
+                new DeploymentPlan(
+                        Method.IN_PLACE,
+                        collections.isEmpty()
+                                ? "No document gets other rows, so nothing is scanned."
+                                : "The change is small: it scans only collections=%s.".formatted(collections),
+                        scope.createEstimate(cost.sourceBytes, preview.getSendBytes()),
+                        holdReasons.isEmpty() ? null : RuleSetMessages.formatHold(active.ruleSet(), holdReasons)),
+                next);
+    }
+
+    private StreamRules createRevision(StreamRecord active, String rulesText) {
+        StreamRules latest = active.getLatestRules();
+        return new StreamRules(
+                StreamId.generate(new SecureRandom()),
+                latest.revision() + 1,
+                latest.version() + 1,
+                rulesText,
+                PrefixMatcher.matchPrefixes(
+                        active.compileRules(latest, database).getPlan(),
+                        RulesCompiler.compileRules(rulesText, active.ruleSet(), database)
+                                .getPlan()));
+    }
+
+    /** Fails if the source cannot replicate a collection, which would stall the stream that serves the clients. */
+    private ChangeScope createScope(CompiledRules before, CompiledRules after) {
+        Set<String> collections = new TreeSet<>(
+                source.checkCollections(CollectionFilter.unite(List.of(createFilter(before), createFilter(after)))));
+        collections.addAll(before.getCollectionNames());
+        collections.addAll(after.getCollectionNames());
+        return new ChangeScope(before, after, collections);
+    }
+
+    /** The stream would do this itself, but confirmations would then wait for the lock on the collection. */
+    private void enablePostImages(SyncRules rules) {
+        ServiceException timeout = source.listCollections(createFilter(rules)).postImageTimeout();
+        if (timeout != null) {
+            throw timeout;
+        }
+    }
+
+    private CollectionSize estimateSize(String collection, SyncRules rules) {
+        Chunk sample = source.readChunk(
+                SourceReader.READER_ID, collection, KeyRange.ALL, new BsonDocument(), SAMPLE_DOCUMENT_COUNT);
+        int sampleCount = sample.documents().size();
+        long documentCount = sample.remainingRange() == null
+                ? sampleCount
+                : Math.max(sampleCount, source.estimateDocumentCount(collection));
+        long clientBytes = sample.documents().stream()
+                .mapToLong(scanned -> ChangePreview.countClientBytes(
+                        ChangePreview.evaluateDocument(rules, collection, scanned.document())))
+                .sum();
+        double factor = (double) documentCount / Math.max(1, sampleCount);
+        return new CollectionSize(
+                documentCount, (long) (factor * (double) sample.countBytes()), (long) (factor * (double) clientBytes));
+    }
+
+    /** Returns false as soon as the scan is too large for a change in place. */
+    private boolean previewCollection(StreamId streamId, String collection, ChangePreview preview, ScanCost cost) {
+        for (KeyRange range = KeyRange.ALL; range != null; ) {
+            Chunk chunk = source.readChunk(streamId, collection, range, new BsonDocument(), CHUNK_DOCUMENT_COUNT);
+            for (Chunk.ScannedDocument scanned : chunk.documents()) {
+                preview.addDocument(collection, scanned.document());
+                cost.addDocuments(1, scanned.document().length());
+                if (cost.isExcessive(Math.max(preview.getSendBytes(), preview.getRowCount() * ROW_COST_BYTES))) {
+                    return false;
+                }
+            }
+            range = chunk.remainingRange();
+        }
+        return true;
+    }
+
+    private static CollectionFilter createFilter(SyncRules rules) {
+        return CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes());
+    }
+
+    private static Decision decideLargeChange(String collection) {
+        return decideMigration(
+                "In place, the scan of collection=%s would make confirmations wait for more than about 2 s."
+                        .formatted(collection));
+    }
+
+    private static Decision decideMigration(String reason) {
+        return new Decision(new DeploymentPlan(Method.MIGRATION, reason, null, null), null);
+    }
+
+    /** The work of a scan, as the bytes that the same time would scan in large documents. */
+    private final class ScanCost {
+        long sourceBytes;
+        long costBytes;
+
+        void addCollection() {
+            costBytes += COLLECTION_COST_BYTES;
+        }
+
+        void addDocuments(long documentCount, long bytes) {
+            sourceBytes += bytes;
+            costBytes += Math.max(bytes, documentCount * MIN_DOCUMENT_COST_BYTES);
+        }
+
+        /** {@code rowBytes} is the work for the rows, which exceeds that for the documents if these are in many buckets. */
+        boolean isExcessive(long rowBytes) {
+            return sourceBytes > maxScanBytes || Math.max(costBytes, rowBytes) > MAX_SCAN_BYTES;
+        }
+    }
+}

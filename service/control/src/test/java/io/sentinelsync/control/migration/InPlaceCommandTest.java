@@ -1,0 +1,146 @@
+package io.sentinelsync.control.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.control.migration.DeploymentPlan.Method;
+import io.sentinelsync.control.migration.RuleSets.DeployRequest;
+import io.sentinelsync.control.migration.RuleSets.DeployResult;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The operator's commands around changes in place. */
+class InPlaceCommandTest {
+    private final FakeMetadata metadata = new FakeMetadata();
+    private final RuleSets ruleSets =
+            new RuleSets(metadata, (code, streamId, message) -> {}, name -> List.of(), new ScriptedPlanner(), "app");
+
+    @BeforeEach
+    void deployFirstVersion() {
+        setFeatureLevel(FeatureLevel.LEVEL_3);
+        deployRules("first");
+    }
+
+    @Test
+    void migratesBelowFeatureLevel3AndWritesNoHistory() {
+        setFeatureLevel(FeatureLevel.LEVEL_2);
+
+        assertThat(ruleSets.planDeployment("north", createRequest("second", null, false))
+                        .reason())
+                .contains("featureLevel=3");
+        assertThat(deployRules("second").streamCreated()).isTrue();
+        assertThat(getState().listStreams()).map(StreamRecord::history).containsOnlyNulls();
+    }
+
+    @Test
+    void plansWithoutChangingTheMetadata() {
+        long metadataVersion = metadata.getSnapshot().getVersion();
+
+        assertThat(Stream.of(
+                                createRequest("first", null, false),
+                                createRequest("second", null, false),
+                                createRequest("second", null, true),
+                                createRequest("second", List.of("other"), false))
+                        .map(request ->
+                                ruleSets.planDeployment("north", request).method()))
+                .containsExactly(Method.UNCHANGED, Method.IN_PLACE, Method.MIGRATION, Method.MIGRATION);
+        assertThat(metadata.getSnapshot().getVersion()).isEqualTo(metadataVersion);
+    }
+
+    @Test
+    void keepsRevisionsUntilLaterOneIsPublished() {
+        deployRules("second");
+        assertThat(deployRules("third").version()).isEqualTo(3);
+        RulesHistory history = getState().active().history();
+
+        assertThat(history.withPublished(0).revisions())
+                .map(StreamRules::version)
+                .containsExactly(1, 2, 3);
+        assertThat(history.withPublished(1).revisions())
+                .map(StreamRules::version)
+                .containsExactly(2, 3);
+    }
+
+    @Test
+    void holdsRulesOutsideTheStreamUntilConfirmed() {
+        assertThat(deployRules("typo").holdReason()).isNotNull();
+        assertThat(getState().active().listRules()).hasSize(1);
+        assertThatThrownBy(() -> applyAction("finish")).hasMessageContaining("is held");
+
+        assertThat(applyAction("confirm")).contains("in place to version 2").doesNotContain("Discarded");
+        assertThat(getState().active().rulesText()).contains("typo");
+        assertThat(getState().getHeldRules()).isNull();
+    }
+
+    @Test
+    void discardsHeldRulesOnAbortAndOnAnyDeployment() {
+        for (Runnable command : List.<Runnable>of(
+                () -> applyAction("abort"),
+                () -> deployRules("first"),
+                () -> deployRules("second"),
+                () -> ruleSets.deployRules("north", createRequest("third", null, true), 0))) {
+            deployRules("typo");
+            assertThat(getState().getHeldRules()).isNotNull();
+            command.run();
+            assertThat(getState().getHeldRules()).isNull();
+        }
+    }
+
+    @Test
+    void rollsBackOnceAndNeverReturnsToTheRolledBackRules() {
+        deployRules("bad");
+        assertThatThrownBy(() -> applyAction("abort"))
+                .hasMessageContaining("`rules migrate rollback --rule-set north`");
+
+        assertThat(applyAction("rollback")).contains("in place to version 3");
+        assertThatThrownBy(() -> applyAction("rollback")).hasMessageContaining("has no migration");
+        assertThat(getState().active().rulesText()).contains("first");
+    }
+
+    @Test
+    void endsRollbackOnFinish() {
+        deployRules("second");
+
+        assertThat(applyAction("finish")).contains("Version 2 can no longer be rolled back.");
+        assertThatThrownBy(() -> applyAction("rollback")).hasMessageContaining("has no migration");
+    }
+
+    private void setFeatureLevel(FeatureLevel level) {
+        metadata.update((snapshot, changes) -> changes.put(FeatureLevel.KEY, level))
+                .join();
+    }
+
+    private DeployResult deployRules(String column) {
+        return ruleSets.deployRules("north", createRequest(column, null, false), 0);
+    }
+
+    private static DeployRequest createRequest(String column, List<String> audiences, boolean migrates) {
+        return new DeployRequest(
+                "{config: {edition: 3}, streams: {s: {query: 'SELECT _id AS id, %s_column FROM jobs'}}}"
+                        .formatted(column),
+                null,
+                audiences,
+                null,
+                false,
+                false,
+                null,
+                null,
+                migrates);
+    }
+
+    private String applyAction(String action) {
+        return ruleSets.controlMigration("north", new MigrationCommand(action, null, null), () -> 0)
+                .message();
+    }
+
+    private RuleSetState getState() {
+        return RuleSetState.findIn(metadata.getSnapshot(), "north").orElseThrow();
+    }
+}

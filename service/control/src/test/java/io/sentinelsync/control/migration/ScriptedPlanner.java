@@ -1,0 +1,33 @@
+package io.sentinelsync.control.migration;
+
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.control.migration.DeploymentPlan.Method;
+import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
+import io.sentinelsync.core.StreamId;
+import java.util.Map;
+
+/** Plans every change in place, and holds the rules that contain the column {@code typo}. */
+final class ScriptedPlanner implements DeploymentPlanner {
+    @Override
+    public Decision planChange(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
+        StreamRules latest = active.getLatestRules();
+        return new Decision(
+                new DeploymentPlan(
+                        Method.IN_PLACE,
+                        "",
+                        null,
+                        rulesText.contains("typo") && !acceptsRowLoss ? "Rows would be lost." : null),
+                new StreamRules(
+                        new StreamId(100 + latest.revision()),
+                        latest.revision() + 1,
+                        latest.version() + 1,
+                        rulesText,
+                        Map.of()));
+    }
+
+    @Override
+    public DeploymentPlan.Estimate estimateNewStream(StreamRecord active, String rulesText) {
+        return null;
+    }
+}

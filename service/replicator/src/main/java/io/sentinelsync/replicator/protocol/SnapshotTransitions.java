@@ -1,0 +1,159 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.ingest.protocol.CursorSupervisor;
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.stream.StreamState;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, widens and restarts the snapshots of a {@link StreamProtocol}, after lost events or for new rules, and logs that. */
+public final class SnapshotTransitions {
+    private final Sequencer sequencer;
+    private final SnapshotScanner scanner;
+    private final PositionTracker position;
+    private final CursorSupervisor cursor;
+    private final BarrierScheduler barriers;
+    private final LogWriter log;
+    private final StreamEffects effects;
+    private final LongConsumer entryAppender;
+    private @Nullable RulesChange rulesChange;
+    private long rulesBarrierIndex;
+    private boolean isSuperseded;
+
+    /** {@code entryAppender} takes the monotonic time, and appends everything since the previous entry. */
+    SnapshotTransitions(
+            Sequencer sequencer,
+            SnapshotScanner scanner,
+            PositionTracker position,
+            CursorSupervisor cursor,
+            BarrierScheduler barriers,
+            LogWriter log,
+            StreamEffects effects,
+            LongConsumer entryAppender) {
+        this.sequencer = sequencer;
+        this.scanner = scanner;
+        this.position = position;
+        this.cursor = cursor;
+        this.barriers = barriers;
+        this.log = log;
+        this.effects = effects;
+        this.entryAppender = entryAppender;
+    }
+
+    /** Returns the event for a snapshot after the first that starts because of {@code cause}. */
+    public static Reason describeResnapshot(Reason cause) {
+        return new Reason(
+                cause.code(),
+                cause.message()
+                        + (cause.hasCode(ReplicatorError.RULES_CHANGED)
+                                ? " Clients keep the last checkpoint until the scan completes."
+                                : " The stream re-snapshots; clients keep the last checkpoint until it completes."));
+    }
+
+    /** Discards the position and scans every collection. */
+    void restartSnapshot(Reason reason, long nowNanos) {
+        discardPosition(reason, nowNanos);
+        entryAppender.accept(nowNanos);
+    }
+
+    /** Starts a snapshot of {@code scope}, or adds it to the incomplete one. The position and other scans stay valid. */
+    void rescanCollections(Collection<String> scope, Reason cause, long nowNanos) {
+        boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
+        var reason = new Reason(cause.code(), "%s The scan covers collections=%s.".formatted(cause.message(), scope));
+        boolean hasLostProgress = scanner.rescanCollections(scope, nowNanos);
+        // A run of updates without post-images is one cause, and takes one entry and one event.
+        if (isStreaming || hasLostProgress) {
+            log.recordOnCommit(beginResnapshot() ? describeResnapshot(reason) : reason);
+            scanner.setReason(reason, isStreaming);
+            entryAppender.accept(nowNanos);
+        }
+    }
+
+    /**
+     * Schedules {@code change} for a barrier that is requested now. The position is then recent, so the source can deliver
+     * the events of an added collection from it even if no spool has recorded them.
+     */
+    void requestRulesChange(RulesChange change) {
+        if (change.revision() > (rulesChange == null ? sequencer.getAppliedRevision() : rulesChange.revision())) {
+            rulesChange = change;
+            rulesBarrierIndex = barriers.requestBarrier();
+        }
+    }
+
+    /**
+     * Logs the requested revision and its scope once its barrier has arrived, and leaves the scan to the next protocol
+     * instance. No event, poll or chunk that was evaluated with the previous rules reaches that one. Call it only at a
+     * sentinel event, because a position between two includes a digest of the events, which depends on the rules.
+     */
+    boolean changeRulesIfDue(long nowNanos) {
+        RulesChange change = rulesChange;
+        if (change == null || !barriers.isObserved(rulesBarrierIndex)) {
+            return false;
+        }
+        // Publishes the last checkpoint of the previous rules, so that its requests do not wait for the scan.
+        entryAppender.accept(nowNanos);
+        List<String> scope =
+                scanner.listCollections().stream().filter(change.scope()).toList();
+        Reason reason = Reason.of(
+                ReplicatorError.RULES_CHANGED,
+                "The rules change in place to version=%d. The scan covers collections=%s and any new ones."
+                        .formatted(change.version(), scope));
+        scanner.rescanCollections(scope, nowNanos);
+        if (hasLostNothing()) {
+            scanner.setReason(reason, sequencer.getState() == StreamState.STREAMING);
+        }
+        sequencer.beginSnapshot();
+        sequencer.applyRules(change.revision());
+        log.recordOnCommit(describeResnapshot(reason));
+        log.addCommitAction(effects::restartLeader);
+        entryAppender.accept(nowNanos);
+        cursor.closeCursor(nowNanos);
+        isSuperseded = true;
+        return true;
+    }
+
+    /** Returns whether the log names later rules than those with which this instance's events and chunks are evaluated. */
+    boolean isSuperseded() {
+        return isSuperseded;
+    }
+
+    /** Scans everything with {@code revision}. The metadata has dropped the logged one, so no scope can be computed. */
+    void replaceUnknownRules(int revision, long nowNanos) {
+        discardPosition(
+                Reason.of(
+                        ReplicatorError.RULES_CHANGE_LOST,
+                        "The log has lost a change of the rules that had been published."),
+                nowNanos);
+        sequencer.applyRules(revision);
+        entryAppender.accept(nowNanos);
+    }
+
+    private void discardPosition(Reason reason, long nowNanos) {
+        log.recordOnCommit(
+                beginResnapshot()
+                        ? describeResnapshot(reason)
+                        : new Reason(reason.code(), reason.message() + " The incomplete snapshot starts again."));
+        cursor.closeCursor(nowNanos);
+        position.discardPosition();
+        scanner.restartSnapshot(reason, nowNanos);
+    }
+
+    /** Stops publishing, and returns whether that counts as a further re-snapshot. The caller then sets the reason. */
+    private boolean beginResnapshot() {
+        boolean isNew = hasLostNothing();
+        if (isNew) {
+            sequencer.countResnapshot();
+        }
+        sequencer.beginSnapshot();
+        return isNew;
+    }
+
+    /** Returns whether the stream is streaming, or scans only because of new rules. */
+    boolean hasLostNothing() {
+        return sequencer.getState() == StreamState.STREAMING
+                || scanner.getReason().hasCode(ReplicatorError.RULES_CHANGED);
+    }
+}
