@@ -1,6 +1,7 @@
 package io.sentinelsync.control.migration;
 
 import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.ServerError;
@@ -167,7 +168,11 @@ public final class MigrationController implements AutoCloseable {
                 && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS;
     }
 
+    /** Returns nothing below feature level 3, because a sentinel writer of an earlier release never passes a fence. */
     private OptionalLong fenceLostStream(StreamId streamId) {
+        if (!context.getMetadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3)) {
+            return OptionalLong.empty();
+        }
         MetadataSnapshot fenced = context.getMetadata()
                 .update((snapshot, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes))
                 .join();

@@ -1,9 +1,11 @@
 package io.sentinelsync.control.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -31,6 +33,18 @@ class CheckpointFloorsTest {
 
         metadata.update(second::removeFrom);
         assertThat(SentinelEpoch.readFrom(metadata.getSnapshot()).floor()).isGreaterThan(EPOCH.ceiling());
+    }
+
+    @Test
+    void refusesDeletionThatNeedsFenceDuringUpgrade() {
+        RuleSetState first = createRuleSet("first", 1);
+        createRuleSet("second", 2);
+        metadata.update((snapshot, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_2));
+
+        assertThatThrownBy(() -> metadata.update(first::removeFrom).join()).hasMessageContaining("feature level 3");
+
+        assertThat(SentinelEpoch.readFrom(metadata.getSnapshot())).isEqualTo(EPOCH);
+        assertThat(RuleSetState.findIn(metadata.getSnapshot(), "first")).isPresent();
     }
 
     @Test

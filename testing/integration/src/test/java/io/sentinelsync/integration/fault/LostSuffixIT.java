@@ -92,6 +92,7 @@ class LostSuffixIT extends FaultClusterFixture {
         checkAnswer(answer);
 
         sendStreamCommand(oldStreamId, "resume");
+        sendStreamCommand(waitForStreamThatAwaitsSpool(), "resnapshot");
         routeUsersToCandidate(0);
         confirmEdit();
         cluster.getAdmin().controlMigration(RULE_SET, Map.of("action", "abort"));
