@@ -156,7 +156,12 @@ public final class PlanWriter {
                         StandardCopyOption.COPY_ATTRIBUTES);
                 tls.put(file.getKey(), "${PLAN_DIRECTORY}/" + file.getValue().getFileName());
             }
-            config.withObjectProperty("admin").set("tls", tls.deepCopy().retain("certificate", "key"));
+            if (hostsByRole.containsKey(Role.LOAD_BALANCER)) {
+                // Each process checks every node. With 48 processes, the TLS handshakes overloaded their machines.
+                config.withObjectProperty("admin").put("allow_plain_text", true);
+            } else {
+                config.withObjectProperty("admin").set("tls", tls.deepCopy().retain("certificate", "key"));
+            }
             configEditor.accept(config);
             node.files().addProcess(name, config, HostFiles.SERVICE_LAUNCHER, "node");
             cluster = ClusterFiles.addToDescriptor(cluster, config);
