@@ -1,5 +1,6 @@
 package io.sentinelsync.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Sets;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
@@ -15,6 +16,7 @@ import java.util.Set;
  *
  * @param failed set when the node has been unreachable for the replacement timeout, and cleared when it returns
  * @param supportedFeatureLevel the highest level of the release that the node last ran
+ * @param restartSequence higher for a node that has restarted later; 0 if it has not restarted at feature level 3
  */
 public record NodeRecord(
         NodeId id,
@@ -23,7 +25,8 @@ public record NodeRecord(
         Set<Role> roles,
         NodeLifecycle lifecycle,
         boolean failed,
-        FeatureLevel supportedFeatureLevel) {
+        FeatureLevel supportedFeatureLevel,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long restartSequence) {
     public static final MetadataTable<NodeRecord> TABLE = new MetadataTable<>("nodes", NodeRecord.class);
 
     public NodeRecord {
@@ -33,7 +36,7 @@ public record NodeRecord(
     }
 
     public static NodeRecord createActive(NodeId id, Address address, String zone, Set<Role> roles) {
-        return new NodeRecord(id, address, zone, roles, NodeLifecycle.ACTIVE, false, FeatureLevel.LATEST);
+        return new NodeRecord(id, address, zone, roles, NodeLifecycle.ACTIVE, false, FeatureLevel.LATEST, 0);
     }
 
     /** Returns false for a node that is only a gateway. */
@@ -65,19 +68,30 @@ public record NodeRecord(
     }
 
     public NodeRecord withLifecycle(NodeLifecycle newLifecycle) {
-        return new NodeRecord(id, address, zone, roles, newLifecycle, failed, supportedFeatureLevel);
+        return new NodeRecord(id, address, zone, roles, newLifecycle, failed, supportedFeatureLevel, restartSequence);
     }
 
     public NodeRecord withFailed(boolean newFailed) {
-        return new NodeRecord(id, address, zone, roles, lifecycle, newFailed, supportedFeatureLevel);
+        return new NodeRecord(id, address, zone, roles, lifecycle, newFailed, supportedFeatureLevel, restartSequence);
     }
 
     public NodeRecord withoutRole(Role role) {
         return new NodeRecord(
-                id, address, zone, Sets.difference(roles, Set.of(role)), lifecycle, failed, supportedFeatureLevel);
+                id,
+                address,
+                zone,
+                Sets.difference(roles, Set.of(role)),
+                lifecycle,
+                failed,
+                supportedFeatureLevel,
+                restartSequence);
     }
 
     public NodeRecord withSupportedFeatureLevel(FeatureLevel level) {
-        return new NodeRecord(id, address, zone, roles, lifecycle, failed, level);
+        return new NodeRecord(id, address, zone, roles, lifecycle, failed, level, restartSequence);
+    }
+
+    public NodeRecord withRestartSequence(long sequence) {
+        return new NodeRecord(id, address, zone, roles, lifecycle, failed, supportedFeatureLevel, sequence);
     }
 }

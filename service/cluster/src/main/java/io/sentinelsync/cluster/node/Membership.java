@@ -84,8 +84,19 @@ public final class Membership {
                 record = existing.lifecycle() == NodeLifecycle.REMOVING
                         ? existing.withSupportedFeatureLevel(FeatureLevel.LATEST)
                         : record.withLifecycle(existing.lifecycle()).withFailed(existing.failed());
+                if (!existing.awaitsRegistration() && snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+                    record = record.withRestartSequence(computeNextRestartSequence(snapshot));
+                }
             }
         }
         changes.put(NodeRecord.TABLE.getKey(record.id()), record);
+    }
+
+    private static long computeNextRestartSequence(MetadataSnapshot snapshot) {
+        return 1
+                + snapshot.list(NodeRecord.TABLE).stream()
+                        .mapToLong(NodeRecord::restartSequence)
+                        .max()
+                        .orElse(0);
     }
 }

@@ -294,9 +294,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     private void updateCandidates(MetadataSnapshot snapshot) {
         SpoolPlacement spools = SpoolPlacement.readFrom(snapshot);
         // Replicators need a route to the source anyway. A spool's node has the busiest network and collector.
+        // A node that has just restarted is busy catching up and compiling, which would delay every confirmation.
         Comparator<NodeRecord> writerOrder = Comparator.comparing((NodeRecord node) -> !node.acceptsPlacement())
                 .thenComparing(node -> !node.hasRole(Role.REPLICATOR))
                 .thenComparing(node -> spools.hasMember(node.id()))
+                .thenComparing(NodeRecord::restartSequence)
                 .thenComparing(NodeRecord::id);
         List<NodeId> nodes = snapshot.list(NodeRecord.TABLE).stream()
                 .sorted(writerOrder)

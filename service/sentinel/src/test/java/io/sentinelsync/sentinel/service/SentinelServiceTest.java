@@ -117,6 +117,15 @@ class SentinelServiceTest {
     }
 
     @Test
+    void prefersWriterThatHasNotRestarted() {
+        var key = NodeRecord.TABLE.getKey(preferredWriter.id);
+        metadata.update((snapshot, changes) ->
+                changes.put(key, snapshot.get(key).orElseThrow().withRestartSequence(1)));
+
+        await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(nodes.get(1).id));
+    }
+
+    @Test
     void returnsToPreferredWriterAfterSourceOutage() {
         nodes.forEach(node -> node.store.beforeWrite = SentinelServiceTest::failWrite);
         requester.service.requestCheckpoint("default", 1, 1);
