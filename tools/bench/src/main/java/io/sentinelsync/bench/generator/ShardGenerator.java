@@ -40,6 +40,10 @@ import java.util.stream.Stream;
 /** Drives and checks one shard in this process. */
 public final class ShardGenerator implements Generator {
     private static final int CONNECTIONS_PER_SECOND = 1000;
+
+    /** At the higher rate, the peak's setup saturated the load balancers' machines, and their checks timed out. */
+    private static final int BALANCED_CONNECTIONS_PER_SECOND = 400;
+
     private static final double CONNECT_TIMEOUT_SECONDS = 300;
     private static final double IDLE_INTERVAL_SECONDS = 60;
     /** So many tablets with {@code initial_state: current} download their slice instead, which checks the snapshot. */
@@ -150,7 +154,10 @@ public final class ShardGenerator implements Generator {
         long nextMicros = EpochClock.getMicros();
         for (Tablet tablet : onlineTablets) {
             tablet.startSession(nextMicros, false);
-            nextMicros += EpochClock.MICROS_PER_SECOND / CONNECTIONS_PER_SECOND;
+            nextMicros += EpochClock.MICROS_PER_SECOND
+                    / (plan.target().loadBalancers().isEmpty()
+                            ? CONNECTIONS_PER_SECOND
+                            : BALANCED_CONNECTIONS_PER_SECOND);
             EpochClock.sleepUntil(nextMicros);
         }
         LongSupplier pendingCount = () ->
