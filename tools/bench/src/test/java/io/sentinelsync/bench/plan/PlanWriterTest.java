@@ -43,6 +43,18 @@ class PlanWriterTest {
         assertThatThrownBy(() -> writePlan(HOSTS)).hasMessageContaining("is not empty");
     }
 
+    @Test
+    void namesLoadBalancersToGeneratorsAndChecksNodesWithoutTls() throws IOException {
+        writePlan(HOSTS + "- {addresses: lb, roles: [load_balancer, load_balancer]}\n");
+
+        assertThat(directory.resolve("plan/db/commands.sh"))
+                .content()
+                .contains("--load-balancer=lb:12000 --load-balancer=lb:12001");
+        assertThat(directory.resolve("plan/lb/load-balancer-2.cfg"))
+                .content()
+                .contains("bind lb:12001", "server gateway-2 a2:12003 port 12004\n");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             [b, c]      | [b, a1]          | hosts.yaml:3: hosts[1].addresses[1]: duplicate address
