@@ -30,7 +30,8 @@ a larger scan, or a migration, and never a wrong row.
 ## What failed
 
 - The simulation found that removing a table never ended. The scan marked a collection as indexed whenever the source had documents, and such a collection is scanned again
-  unless a poll lists it. Until then, only a dropped collection could be unlisted.
+  unless a poll lists it. Until then, only a dropped collection could be unlisted. The first fix marked only chunks with index records, and an existing scenario then lost
+  the rows of a collection that was created and dropped between two polls.
 - The first version counted a change as a re-snapshot. That would have raised the critical alert `StreamResnapshotting` for every deployment, and under faults the history reported
   `RESNAPSHOT_CAUSE_LOST`. A change now counts only if a loss joins it.
 

@@ -10,7 +10,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RulesHistory;
@@ -18,7 +17,6 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.ServerError;
-import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
 import io.sentinelsync.control.migration.Migration.Deployment;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
@@ -37,15 +35,11 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to rule sets. Each is one metadata update. Methods block. */
 public final class RuleSets {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
-
-    /** Bounds the rules in the metadata of a stream that does not complete its changes. */
-    private static final int MAX_REVISION_COUNT = 8;
 
     /**
      * Omitted values take their defaults.
@@ -109,7 +103,7 @@ public final class RuleSets {
     private final Metadata metadata;
     private final EventLog eventLog;
     private final Function<String, List<RequestContext>> userSampler;
-    private final DeploymentPlanner planner;
+    private final DeploymentMethods methods;
     private final String database;
 
     /** {@code userSampler} returns some of the connected users of a rule set. */
@@ -119,7 +113,7 @@ public final class RuleSets {
             Function<String, List<RequestContext>> userSampler,
             DeploymentPlanner planner,
             String database) {
-        this.planner = planner;
+        methods = new DeploymentMethods(planner, database);
         this.metadata = metadata;
         this.eventLog = eventLog;
         this.userSampler = userSampler;
@@ -129,26 +123,7 @@ public final class RuleSets {
     /** Returns what {@link #deployRules} would do now, and changes nothing. */
     public DeploymentPlan planDeployment(String name, DeployRequest request) {
         SyncRules rules = compileRequest(name, request);
-        String text = requireNonNullElse(request.rules(), "");
-        MetadataSnapshot snapshot = metadata.readLatest().join();
-        RuleSetState state = RuleSetState.findIn(snapshot, name).orElse(null);
-        if (state == null) {
-            return new DeploymentPlan(
-                    Method.FIRST_SNAPSHOT, "The rule set is new.", planner.estimateNewStream(null, text), null);
-        }
-        Optional<StreamRecord> existing = findStreamWithRules(state, rules);
-        if (existing.isPresent()) {
-            return new DeploymentPlan(
-                    Method.UNCHANGED,
-                    "Version %d has these rules.".formatted(existing.get().version()),
-                    null,
-                    null);
-        }
-        DeploymentPlan plan = decideMethod(snapshot, state, request, true).plan();
-        return plan.method() == Method.IN_PLACE
-                ? plan
-                : new DeploymentPlan(
-                        plan.method(), plan.reason(), planner.estimateNewStream(state.active(), text), null);
+        return methods.planDeployment(metadata.readLatest().join(), name, request, rules);
     }
 
     /**
@@ -163,9 +138,9 @@ public final class RuleSets {
             MetadataSnapshot snapshot, String name, DeployRequest request, long connectionCount, boolean isRollback) {
         SyncRules rules = compileRequest(name, request);
         Optional<RuleSetState> initial = RuleSetState.findIn(snapshot, name);
-        Optional<StreamRecord> existing = initial.flatMap(state -> findStreamWithRules(state, rules));
+        Optional<StreamRecord> existing = initial.flatMap(state -> methods.findStreamWithRules(state, rules));
         if (initial.isPresent() && existing.isEmpty()) {
-            Decision decision = decideMethod(snapshot, initial.get(), request, false);
+            Decision decision = methods.decideMethod(snapshot, initial.get(), request, false);
             if (decision.rules() != null) {
                 return changeInPlace(
                         initial.get(), decision.rules(), decision.plan().holdReason(), listWarnings(rules), isRollback);
@@ -182,29 +157,6 @@ public final class RuleSets {
 
     private static List<String> listWarnings(SyncRules rules) {
         return rules.getWarnings().stream().map(Diagnostic::toString).toList();
-    }
-
-    private Decision decideMethod(
-            MetadataSnapshot snapshot, RuleSetState state, DeployRequest request, boolean isDryRun) {
-        String reason;
-        if (request.asksForMigration()) {
-            reason = "The deployment asks for a migration or sets its pace.";
-        } else if (!snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
-            reason = "A change in place needs featureLevel=3.";
-        } else if (state.candidate() != null) {
-            reason = "Another migration is in progress.";
-        } else if (!request.overridePolicy(state.tokenPolicy()).equals(state.tokenPolicy())) {
-            reason =
-                    "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
-        } else if (StreamLoss.readFrom(snapshot, state.active().id()) != StreamLoss.NONE) {
-            reason = "The stream has lost data.";
-        } else if (state.active().listRules().size() >= MAX_REVISION_COUNT) {
-            reason = "The stream has not completed its earlier changes in place.";
-        } else {
-            return planner.planChange(
-                    state.active(), requireNonNullElse(request.rules(), ""), request.acceptRowLoss(), isDryRun);
-        }
-        return new Decision(new DeploymentPlan(Method.MIGRATION, reason, null, null), null);
     }
 
     private DeployResult changeInPlace(
@@ -408,25 +360,9 @@ public final class RuleSets {
         }
     }
 
-    /** Returns the latest version if it has {@code rules}, or the active one if it has them and its users stay on it. */
-    private Optional<StreamRecord> findStreamWithRules(RuleSetState state, SyncRules rules) {
-        return (mayDiscardCandidate(state)
-                        ? Stream.of(state.getLatestVersion(), state.active())
-                        : Stream.of(state.getLatestVersion()))
-                .filter(stream -> RulesCompiler.compileRules(stream.rulesText(), state.getName(), database)
-                        .getFingerprint()
-                        .equals(rules.getFingerprint()))
-                .findFirst();
-    }
-
     /** Returns the values from which a deployment is derived before its metadata update. */
     private static List<Object> listDeployedValues(RuleSetState state) {
         return List.of(state.getLatestVersion().getLatestRules().id(), state.tokenPolicy());
-    }
-
-    private static boolean mayDiscardCandidate(RuleSetState state) {
-        Candidate candidate = state.candidate();
-        return candidate != null && (candidate.highestPermille() == 0 || candidate.isRolledBack());
     }
 
     /** Makes the existing {@code stream} the latest version. If it is the active one, that discards the later versions. */

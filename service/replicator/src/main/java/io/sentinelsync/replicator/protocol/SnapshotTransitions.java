@@ -6,7 +6,6 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, widens and restarts the snapshots of a {@link StreamProtocol}, after lost events or for new rules, and logs that. */
@@ -18,12 +17,11 @@ public final class SnapshotTransitions {
     private final BarrierScheduler barriers;
     private final LogWriter log;
     private final StreamEffects effects;
-    private final LongConsumer entryAppender;
+    private final EntryAppender entries;
     private @Nullable RulesChange rulesChange;
     private long rulesBarrierIndex;
     private boolean isSuperseded;
 
-    /** {@code entryAppender} takes the monotonic time, and appends everything since the previous entry. */
     SnapshotTransitions(
             Sequencer sequencer,
             SnapshotScanner scanner,
@@ -32,7 +30,7 @@ public final class SnapshotTransitions {
             BarrierScheduler barriers,
             LogWriter log,
             StreamEffects effects,
-            LongConsumer entryAppender) {
+            EntryAppender entries) {
         this.sequencer = sequencer;
         this.scanner = scanner;
         this.position = position;
@@ -40,7 +38,7 @@ public final class SnapshotTransitions {
         this.barriers = barriers;
         this.log = log;
         this.effects = effects;
-        this.entryAppender = entryAppender;
+        this.entries = entries;
     }
 
     /** Returns the event for a snapshot after the first that starts because of {@code cause}. */
@@ -56,7 +54,7 @@ public final class SnapshotTransitions {
     /** Discards the position and scans every collection. */
     void restartSnapshot(Reason reason, long nowNanos) {
         discardPosition(reason, nowNanos);
-        entryAppender.accept(nowNanos);
+        entries.appendEntry(nowNanos);
     }
 
     /** Starts a snapshot of {@code scope}, or adds it to the incomplete one. The position and other scans stay valid. */
@@ -68,7 +66,7 @@ public final class SnapshotTransitions {
         if (isStreaming || hasLostProgress) {
             log.recordOnCommit(beginResnapshot() ? describeResnapshot(reason) : reason);
             scanner.setReason(reason, isStreaming);
-            entryAppender.accept(nowNanos);
+            entries.appendEntry(nowNanos);
         }
     }
 
@@ -94,7 +92,7 @@ public final class SnapshotTransitions {
             return false;
         }
         // Publishes the last checkpoint of the previous rules, so that its requests do not wait for the scan.
-        entryAppender.accept(nowNanos);
+        entries.appendEntry(nowNanos);
         List<String> scope =
                 scanner.listCollections().stream().filter(change.scope()).toList();
         Reason reason = Reason.of(
@@ -109,7 +107,7 @@ public final class SnapshotTransitions {
         sequencer.applyRules(change.revision());
         log.recordOnCommit(describeResnapshot(reason));
         log.addCommitAction(effects::restartLeader);
-        entryAppender.accept(nowNanos);
+        entries.appendEntry(nowNanos);
         cursor.closeCursor(nowNanos);
         isSuperseded = true;
         return true;
@@ -128,7 +126,7 @@ public final class SnapshotTransitions {
                         "The log has lost a change of the rules that had been published."),
                 nowNanos);
         sequencer.applyRules(revision);
-        entryAppender.accept(nowNanos);
+        entries.appendEntry(nowNanos);
     }
 
     private void discardPosition(Reason reason, long nowNanos) {

@@ -2,7 +2,6 @@ package io.sentinelsync.replicator.protocol;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -43,11 +42,7 @@ public final class StreamProtocol {
     public static final Reason RETIREMENT =
             Reason.of(ReplicatorError.STREAM_RETIRED, "The stream is sealed and publishes no more checkpoints.");
 
-    /** Storage lag is measured periodically, so this bounds how far a scan can exceed its limit before it pauses. */
-    private static final long MAX_SCAN_BYTES_PER_TIMER = 64 << 20;
-
     private final StreamEffects effects;
-    private final long stallTimeoutNanos;
     private final IndexOverlay index;
     private final Sequencer sequencer;
     private final LogWriter log;
@@ -56,7 +51,7 @@ public final class StreamProtocol {
     private final SourceContact contact;
     private final BarrierScheduler barriers;
     private final FenceTracker fences;
-    private final CommitPacer pacer;
+    private final EntryAppender entries;
     private final SnapshotScanner scanner;
     private final SnapshotTransitions snapshots;
     private final SentinelValidator validator;
@@ -64,11 +59,9 @@ public final class StreamProtocol {
     private long floorCheckpointId;
     private long ruleSetCounter;
     private boolean hasPublishedOwnBarrier;
-    private long logProgressNanos;
     private @Nullable Reason suspension;
     private boolean areScansPaused;
     private boolean areChangesPaused;
-    private long appendedBytesSinceTimer;
 
     /** {@code applied} and {@code appliedIndex} must include every entry of earlier leaders. */
     public StreamProtocol(
@@ -83,7 +76,7 @@ public final class StreamProtocol {
             long nowNanos) {
         this.effects = effects;
         this.limits = limits;
-        stallTimeoutNanos = settings.stallTimeout().toNanos();
+        long stallTimeoutNanos = settings.stallTimeout().toNanos();
         index = new IndexOverlay(appliedIndex, random.nextLong());
         index.setCacheBytes(limits.cacheBytes());
         sequencer = new Sequencer(ruleSet, applied.progress(), index);
@@ -97,16 +90,14 @@ public final class StreamProtocol {
         contact = new SourceContact(stallTimeoutNanos, nowNanos);
         barriers = new BarrierScheduler(streamId, random, effects);
         fences = new FenceTracker(streamId, barriers);
-        pacer = new CommitPacer(settings, effects, nowNanos);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
-        snapshots = new SnapshotTransitions(
-                sequencer, scanner, position, cursor, barriers, log, effects, this::appendEntry);
+        entries = new EntryAppender(settings, sequencer, position, scanner, log, effects, () -> this.limits, nowNanos);
+        snapshots = new SnapshotTransitions(sequencer, scanner, position, cursor, barriers, log, effects, entries);
         validator = new SentinelValidator(effects);
     }
 
     public void onTimer(long nowNanos) {
-        pacer.markTimerFired();
-        appendedBytesSinceTimer = 0;
+        entries.markTimerFired();
         advanceState(nowNanos);
     }
 
@@ -207,8 +198,7 @@ public final class StreamProtocol {
 
     /** Reports that the oldest uncommitted entry was accepted and is part of the applied index. */
     public void onEntryCommitted(long nowNanos) {
-        log.markOldestCommitted();
-        logProgressNanos = nowNanos;
+        entries.markOldestCommitted(nowNanos);
         advanceState(nowNanos);
     }
 
@@ -239,7 +229,7 @@ public final class StreamProtocol {
             cursor.closeCursor(nowNanos);
             sequencer.retireStream();
             log.recordOnCommit(RETIREMENT);
-            appendEntry(nowNanos);
+            entries.appendEntry(nowNanos);
         }
     }
 
@@ -311,7 +301,7 @@ public final class StreamProtocol {
         return new StreamHealth(
                 findStall(nowNanos),
                 Math.max(barriers.getLagNanos(nowNanos), silenceNanos),
-                position.hasPosition() ? pacer.getTokenAgeNanos(nowNanos) : 0,
+                entries.getTokenAgeNanos(nowNanos),
                 silenceNanos,
                 sequencer.getHighestCounter());
     }
@@ -321,7 +311,7 @@ public final class StreamProtocol {
             case APPLY -> {
                 scanner.observeChange(document);
                 sequencer.applyChange(document);
-                appendIfFull(nowNanos);
+                entries.appendIfFull(nowNanos);
             }
             case RESNAPSHOT -> handleMismatch(nowNanos);
             case DISCARD -> {}
@@ -393,7 +383,7 @@ public final class StreamProtocol {
                 log.recordOnCommit(scanner.describeCompletion());
             }
             if (isFirstOfTerm || !isStreaming || isAtOrBelowFloor()) {
-                appendEntry(nowNanos);
+                entries.appendEntry(nowNanos);
             }
         }
         if (snapshots.changeRulesIfDue(nowNanos)) {
@@ -451,15 +441,7 @@ public final class StreamProtocol {
         if (suspension == null && !areScansPaused) {
             scanner.startComparisons(limits);
         }
-        boolean hasData = sequencer.hasDataToPublish() || sequencer.hasDataAfterCheckpoint();
-        boolean isDataDue = hasData && pacer.checkDataDue(nowNanos);
-        boolean isKeepaliveDue = position.hasPosition() && pacer.isKeepaliveDue(nowNanos);
-        boolean isEntryDue = sequencer.hasAnsweredRequests()
-                || (isDataDue && sequencer.hasDataToPublish())
-                || (isKeepaliveDue && pacer.isTokenWorthLogging(position.getTokenReceivedAtNanos()));
-        if (isEntryDue && log.canAppendCheckpoint()) {
-            appendEntry(nowNanos);
-        }
+        boolean needsSentinelEvent = entries.appendIfDue(nowNanos);
         superviseCursor(nowNanos);
         if (!cursor.isOpen()) {
             return;
@@ -468,7 +450,7 @@ public final class StreamProtocol {
             scanner.pollIfDue(requireNonNull(position.getLastSentinel()), nowNanos);
         }
         if (!position.hasPosition()
-                || (!isEntryDue && (isDataDue || isKeepaliveDue))
+                || needsSentinelEvent
                 || isAtOrBelowFloor()
                 || (sequencer.getState() != StreamState.STREAMING && scanner.isComplete())
                 || (!areScansPaused && scanner.canStartRead(nowNanos))) {
@@ -490,14 +472,10 @@ public final class StreamProtocol {
         }
     }
 
-    /** Chunks use only half of the append capacity, so that the cursor keeps up during a snapshot. */
     private void mergeChunks(long nowNanos) {
         while (scanner.getReplacedCollections().isEmpty()) {
-            boolean canMerge = suspension == null
-                    && !areScansPaused
-                    && appendedBytesSinceTimer < MAX_SCAN_BYTES_PER_TIMER
-                    && 2 * log.getUncommittedBytes() <= limits.appendBytes();
-            if (!canMerge || !scanner.mergePage(limits, () -> appendIfFull(nowNanos), nowNanos)) {
+            boolean canMerge = suspension == null && !areScansPaused && entries.hasCapacityForChunks();
+            if (!canMerge || !scanner.mergePage(limits, () -> entries.appendIfFull(nowNanos), nowNanos)) {
                 return;
             }
         }
@@ -507,32 +485,6 @@ public final class StreamProtocol {
                         ReplicatorError.COLLECTION_REPLACED,
                         "A collection was dropped, renamed or replaced without change events."),
                 nowNanos);
-    }
-
-    private void appendIfFull(long nowNanos) {
-        if (sequencer.getPendingBytes() > limits.getEntryBytes() || log.isEarlyEntryDue()) {
-            appendEntry(nowNanos);
-        }
-    }
-
-    private void appendEntry(long nowNanos) {
-        if (sequencer.hasDataToPublish()) {
-            pacer.markDataPublished(nowNanos);
-        }
-        if (position.hasPosition()) {
-            pacer.markTokenLogged(position.getTokenReceivedAtNanos());
-        }
-        if (log.getUncommittedCount() == 0) {
-            logProgressNanos = nowNanos;
-        }
-        scanner.logPlan();
-        appendedBytesSinceTimer += sequencer.getPendingBytes();
-        // Compression takes milliseconds, so only the large entries of a snapshot get it: no confirmation waits for
-        // those.
-        boolean isCompressed = sequencer.getState() != StreamState.STREAMING
-                && 8 * sequencer.getPendingBytes() >= limits.getEntryBytes()
-                && effects.hasFeatureLevel2();
-        log.appendEntry(position.getPosition(), isCompressed);
     }
 
     private boolean isAtOrBelowFloor() {
@@ -547,14 +499,8 @@ public final class StreamProtocol {
         if (suspension != null) {
             return suspension;
         }
-        if (log.getUncommittedCount() > 0 && nowNanos - logProgressNanos >= stallTimeoutNanos) {
-            return Reason.of(ReplicatorError.LOG_COMMIT_TIMEOUT, """
-                    The stream's log has committed nothing for waitSeconds=%d, so tablets stay at the last checkpoint. \
-                    Remedy: check the disks and the network of the stream's members.\
-                    """.formatted(
-                            NANOSECONDS.toSeconds(nowNanos - logProgressNanos)));
-        }
-        Reason stall = contact.findStall(nowNanos);
+        Reason stall = entries.findStall(nowNanos);
+        stall = stall != null ? stall : contact.findStall(nowNanos);
         return stall != null ? stall : scanner.findStall(nowNanos);
     }
 }

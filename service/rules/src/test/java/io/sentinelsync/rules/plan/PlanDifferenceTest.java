@@ -38,6 +38,20 @@ class PlanDifferenceTest {
     }
 
     @Test
+    void scansOnlyTheTableThatIsAddedToBucketDefinition() {
+        String rules = "bucket_definitions: {own: {parameters: 'SELECT request.user_id() AS owner', data: [%s]}}";
+        String orders = "'SELECT _id AS id FROM orders WHERE owner = bucket.owner'";
+        Plan first = RulesCompiler.compileRules(rules.formatted(orders), "rules", "app")
+                .getPlan();
+        Plan next = RulesCompiler.compileRules(
+                        rules.formatted(orders.replace("orders", "parts") + ", " + orders), "rules", "app")
+                .getPlan();
+
+        assertThat(PrefixMatcher.matchPrefixes(first, next)).isEmpty();
+        assertThat(listScope(first, next)).containsExactly("parts");
+    }
+
+    @Test
     void keepsNamesWhenLookupAndBucketAreAddedBeforeThem() {
         Plan first = compile(formatStream("work", SITES, ORDERS));
         assertThat(listPrefixes(first)).containsExactly("work|0", "work|1", "~members|0");
