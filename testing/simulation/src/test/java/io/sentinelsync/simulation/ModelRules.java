@@ -25,6 +25,11 @@ record ModelRules(
         return collections.matchesCollection(collection) ? masksByCollection.getOrDefault(collection, ownerMask) : 0;
     }
 
+    /** Returns rules that read the same collections, and give them the rows of revision 0. */
+    ModelRules withFirstMasks() {
+        return new ModelRules(id, revision, collections, ownerMask, Map.of());
+    }
+
     StreamFilter createFilter(StreamId streamId) {
         return new StreamFilter(streamId, collections, (collection, encoded) -> {
             ModelDocument document = ModelDocument.decode(encoded);

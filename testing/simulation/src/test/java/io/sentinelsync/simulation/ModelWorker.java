@@ -127,7 +127,7 @@ final class ModelWorker implements ScanWorker.ChunkSource {
                 .flatMap(stream -> stream.listRules().stream()
                         .filter(rules -> rules.id().equals(ownerId) && rules.revision() <= lastKnownRevision)
                         .map(rules ->
-                                simulation.defect == Defect.WORKER_KEEPS_FIRST_RULES ? stream.revisions.get(0) : rules))
+                                simulation.defect == Defect.WORKER_KEEPS_FIRST_RULES ? rules.withFirstMasks() : rules))
                 .findFirst()
                 .map(rules -> CompletableFuture.supplyAsync(
                         () -> new EncodedChunk(collection, chunk, rules.createEvaluator(simulation.metadata)),

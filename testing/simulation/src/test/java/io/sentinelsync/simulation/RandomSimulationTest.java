@@ -77,6 +77,10 @@ class RandomSimulationTest {
         Optional<Failure> failure = LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
                 .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools(), defect.needsRulesChanges()))
                 .flatMap(Optional::stream)
+                // With some seeds, a stale spool only causes a re-snapshot, which the scenario rejects too. The checker
+                // must also find the wrong rows.
+                .filter(found ->
+                        defect != Defect.SPOOL_KEEPS_FIRST_RULES || found.cause() instanceof PromiseChecker.Violation)
                 .findFirst();
 
         assertThat(failure).isPresent();
