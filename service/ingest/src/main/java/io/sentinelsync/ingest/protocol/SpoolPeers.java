@@ -7,7 +7,9 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.SpoolMethods.PeerState;
+import io.sentinelsync.rpc.RpcError;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -47,10 +49,13 @@ final class SpoolPeers {
             environment
                     .callNode(peer, SpoolMethods.GET_STATE, true, Duration.ofNanos(TIMEOUT_NANOS))
                     .whenComplete((state, failure) -> {
-                        heartbeats.compute(
-                                peer,
-                                (unused, previous) ->
-                                        failure == null ? new Heartbeat(state, environment.getNanos()) : null);
+                        // One late reply does not make a peer dead, because a stand-in's cursor slows a slow source
+                        // further.
+                        if (failure == null) {
+                            heartbeats.put(peer, new Heartbeat(state, environment.getNanos()));
+                        } else if (!ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
+                            heartbeats.remove(peer);
+                        }
                         pendingHeartbeats.remove(peer);
                     });
         }
