@@ -18,7 +18,6 @@ import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.DiskBudget;
-import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
@@ -66,10 +65,6 @@ import org.slf4j.LoggerFactory;
 /** Runs this node's spool while the metadata places one on it, and connects the node's streams to all spools. */
 public final class IngestService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
-    private static final long SEGMENT_BYTES = 16 << 20;
-
-    /** The intervals that readers share with the streams. */
-    public record Intervals(Duration fetchInterval, Duration keepaliveInterval, Duration stallTimeout) {}
 
     private record RunningSpool(Spool spool, SpoolNode node, SpoolMeters meters) {}
 
@@ -107,17 +102,12 @@ public final class IngestService implements AutoCloseable {
             Source source,
             SentinelClient sentinel,
             IngestSettings settings,
-            Intervals intervals) {
+            SpoolSettings spoolSettings) {
         this.cluster = cluster;
         this.source = source;
         this.sentinel = sentinel;
         this.settings = settings;
-        spoolSettings = new SpoolSettings(
-                intervals.fetchInterval(),
-                intervals.keepaliveInterval(),
-                intervals.stallTimeout(),
-                MemoryBudget.SPOOL.getBytes(),
-                SEGMENT_BYTES);
+        this.spoolSettings = spoolSettings;
         environment = new ClusterEnvironment(cluster, pool);
         directory = new SpoolDirectory(settings.directory());
         SpoolMethods.registerHandlers(cluster.getRpc()::register, this::getSpoolNode);

@@ -3,7 +3,7 @@ package io.sentinelsync.replicator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.sentinelsync.core.MemoryBudget;
-import io.sentinelsync.ingest.IngestService;
+import io.sentinelsync.ingest.protocol.SpoolSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -68,8 +68,13 @@ public record ReplicatorSettings(
                 1L << 40);
     }
 
-    public IngestService.Intervals getIngestIntervals() {
-        return new IngestService.Intervals(fetchInterval, keepaliveInterval, stallTimeout);
+    public SpoolSettings getSpoolSettings() {
+        return new SpoolSettings(
+                fetchInterval,
+                keepaliveInterval,
+                stallTimeout,
+                MemoryBudget.SPOOL.getBytes(),
+                SpoolSettings.SEGMENT_BYTES);
     }
 
     private static void checkPositive(String name, long value) {

@@ -113,7 +113,7 @@ public final class ServiceNode implements AutoCloseable {
                     source,
                     sentinel,
                     config.ingest(),
-                    config.replicator().getIngestIntervals()));
+                    config.replicator().getSpoolSettings()));
             addService(ReplicatorService.start(
                     cluster,
                     source,

@@ -48,11 +48,9 @@ public final class SourceReader {
     }
 
     private final Spool spool;
-
     private final SharedSource source;
     private final IngestEnvironment environment;
     private final SpoolSettings settings;
-
     private final Runnable onEvents;
 
     @GuardedBy("this")
@@ -104,7 +102,6 @@ public final class SourceReader {
             RandomGenerator random,
             Runnable onEvents) {
         this.spool = spool;
-
         this.coverage = coverage;
         this.source = source;
         this.environment = environment;
@@ -239,7 +236,6 @@ public final class SourceReader {
                     onEvents.run();
                     long delayNanos = startNanos + FETCH_INTERVAL_NANOS - environment.getNanos();
                     boolean isBacklog = EventCodec.estimateSize(events) >= BACKLOG_BYTES;
-
                     environment.scheduleTask(
                             isBacklog ? 0 : Math.max(0, delayNanos), () -> fetchBatch(cursorId, opened));
                 })
@@ -286,7 +282,7 @@ public final class SourceReader {
         if (isPositionLost) {
             startCounter = Math.max(startCounter, getCounter());
             resumePoint = null;
-            SegmentRecorder.clearHead(spool);
+            spool.setHead(null);
         }
         supervisor.openIfDue(nowNanos);
     }

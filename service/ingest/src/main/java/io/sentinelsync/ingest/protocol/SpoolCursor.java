@@ -399,14 +399,12 @@ final class SpoolCursor implements AsyncCursor {
     private synchronized void handleHead(Session session, long counter) {
         session.headCounter = counter;
         if (counter > position.sentinel().counter()) {
-            SpoolPosition waitingAt = position;
-            boolean hadBacklog = hasBacklog;
+            SpoolPosition waitingAt = hasBacklog ? position : null;
             environment.scheduleTask(
-                    hadBacklog ? BACKLOG_CHANGEOVER_NANOS : CHANGEOVER_NANOS,
-                    () -> changeOverIfAhead(session, counter, hadBacklog ? waitingAt : null));
+                    hasBacklog ? BACKLOG_CHANGEOVER_NANOS : CHANGEOVER_NANOS,
+                    () -> changeOverIfAhead(session, counter, waitingAt));
         }
-        environment.scheduleTask(
-                counter < 0 || hasBacklog ? SpoolMethods.MAX_WAIT.toNanos() : 0, () -> resumePolling(session));
+        environment.scheduleTask(counter < 0 ? SpoolMethods.MAX_WAIT.toNanos() : 0, () -> resumePolling(session));
     }
 
     private synchronized void resumePolling(Session session) {

@@ -17,7 +17,6 @@ import io.sentinelsync.ingest.protocol.SpoolMethods.CounterRange;
 import io.sentinelsync.ingest.protocol.SpoolMethods.PeerState;
 import io.sentinelsync.ingest.protocol.SpoolMethods.SilenceReport;
 import io.sentinelsync.ingest.protocol.SpoolMethods.StreamPosition;
-import io.sentinelsync.ingest.spool.SegmentRecorder;
 import io.sentinelsync.ingest.spool.Spool;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.sentinel.ParsedSentinel;
@@ -178,7 +177,6 @@ public final class SpoolNode implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         stopReader();
-        SegmentRecorder.clearHead(spool);
         server.answerRequests();
     }
 
@@ -231,7 +229,6 @@ public final class SpoolNode implements AutoCloseable {
         if (streamFilters.isEmpty()
                 || (!isNeeded && (current == null || nowNanos - readerNeededAtNanos >= STAND_IN_NANOS))) {
             stopReader();
-            SegmentRecorder.clearHead(spool);
             return;
         }
         CollectionFilter coverage = CollectionFilter.unite(
@@ -303,6 +300,7 @@ public final class SpoolNode implements AutoCloseable {
             current.stopReader();
             reader = null;
         }
+        spool.setHead(null);
     }
 
     private List<StreamId> listStreamIds() {

@@ -62,7 +62,7 @@ final class SpoolServer {
     private final long fetchIntervalNanos;
 
     @GuardedBy("this")
-    private final List<PendingRequest<?>> waitingRequests = new ArrayList<>();
+    private final List<PendingRequest> waitingRequests = new ArrayList<>();
 
     /** Where the successor of a read starts, by that read's ID. Either can arrive first. Each ended chain leaves an entry. */
     private final LoadingCache<Long, CompletableFuture<Continuation>> continuations =
@@ -73,12 +73,7 @@ final class SpoolServer {
             SentinelId sentinel, @Nullable SegmentOffset offset, long dueEventCount) {}
 
     /** A request that is answered once it is ready, or after {@link SpoolMethods#MAX_WAIT}. */
-    private record PendingRequest<T>(
-            BooleanSupplier isReady, Supplier<T> answer, Executor executor, CompletableFuture<T> reply) {
-        void sendReply() {
-            reply.completeAsync(answer, executor);
-        }
-    }
+    private record PendingRequest(BooleanSupplier isReady, Runnable sendReply) {}
 
     SpoolServer(
             Spool spool,
@@ -187,28 +182,25 @@ final class SpoolServer {
 
     /** Answers the requests that have become ready. The node calls it after each batch of events, and periodically. */
     void answerRequests() {
-        List<PendingRequest<?>> ready = new ArrayList<>();
+        List<PendingRequest> ready = new ArrayList<>();
         synchronized (this) {
             waitingRequests.removeIf(request -> request.isReady().getAsBoolean() && ready.add(request));
         }
-        ready.forEach(PendingRequest::sendReply);
+        ready.forEach(request -> request.sendReply().run());
     }
 
     private <T> CompletableFuture<T> submitRequest(BooleanSupplier isReady, Supplier<T> answer, Executor executor) {
         long deadlineNanos = environment.getNanos() + SpoolMethods.MAX_WAIT.toNanos();
-        var request = new PendingRequest<>(
-                () -> isReady.getAsBoolean() || environment.getNanos() - deadlineNanos >= 0,
-                answer,
-                executor,
-                new CompletableFuture<>());
+        var reply = new CompletableFuture<T>();
         synchronized (this) {
             if (!isReady.getAsBoolean()) {
-                waitingRequests.add(request);
-                return request.reply();
+                waitingRequests.add(new PendingRequest(
+                        () -> isReady.getAsBoolean() || environment.getNanos() - deadlineNanos >= 0,
+                        () -> reply.completeAsync(answer, executor)));
+                return reply;
             }
         }
-        request.sendReply();
-        return request.reply();
+        return reply.completeAsync(answer, executor);
     }
 
     private Optional<SentinelId> findHead(HeadRequest request) {

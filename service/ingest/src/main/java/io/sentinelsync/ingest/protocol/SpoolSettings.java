@@ -16,4 +16,6 @@ public record SpoolSettings(
         Duration keepaliveInterval,
         Duration stallTimeout,
         long memoryBytes,
-        long segmentBytes) {}
+        long segmentBytes) {
+    public static final long SEGMENT_BYTES = 16 << 20;
+}

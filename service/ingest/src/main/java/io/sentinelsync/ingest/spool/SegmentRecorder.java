@@ -97,11 +97,6 @@ public final class SegmentRecorder {
         spool.setHead(resumePoint == null ? null : new Spool.Head(resumePoint.sentinel(), coverage, null));
     }
 
-    /** Tells streams that the node has stopped reading, so that they wait for no further events of {@code spool}. */
-    public static void clearHead(Spool spool) {
-        spool.setHead(null);
-    }
-
     private void recordSentinel(SentinelChange event, long nowNanos) {
         SentinelId current =
                 SentinelDocument.parse(event.document()) instanceof SentinelDocument document ? document.getId() : null;

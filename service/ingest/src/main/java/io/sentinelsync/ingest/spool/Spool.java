@@ -258,7 +258,8 @@ public final class Spool {
         return segmentsInMemory.stream().mapToLong(Segment::getUnflushedBytes).sum();
     }
 
-    void setHead(@Nullable Head newHead) {
+    /** Null tells streams that the node has stopped reading, so that they wait for no further events of this spool. */
+    public void setHead(@Nullable Head newHead) {
         head = newHead;
     }
 

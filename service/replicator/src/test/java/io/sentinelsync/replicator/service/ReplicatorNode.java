@@ -85,7 +85,7 @@ final class ReplicatorNode implements AutoCloseable {
                 IngestSettings.createDefault(
                         settings.directory().resolveSibling(settings.directory().getFileName() + "-spool"),
                         settings.database()),
-                settings.getIngestIntervals());
+                settings.getSpoolSettings());
         feedServer = FeedServer.start(context);
         feeds = FeedClient.start(context);
         EventLog discardingLog = new EventLog() {
