@@ -194,7 +194,7 @@ final class BucketFanOut implements AutoCloseable {
             hasSubscriptions = false;
             index = new SubscriptionIndex();
         }
-        index.clearStaleBits();
+        index.rebuildNextSlot();
         if (publisher.isLeader() && headCheck.isDone()) {
             headCheck = resetSubscriptionsBeyondHead();
         }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Finds the subscriptions that may have an operation's bucket with one array access, whatever their number. Not
@@ -19,8 +20,8 @@ import java.util.function.Function;
  *
  * <p>Each subscription has one of 64 slots, and a table maps a bucket's hash to a bitmap of slots. The bitmap can name too
  * many slots but never too few, and each subscription checks its candidates against its own set. Removing a bucket or a
- * whole subscription therefore leaves the table as it is. {@link #clearStaleBits} later rebuilds one slot at a time, so
- * that no call takes much longer than adding one subscription.
+ * whole subscription therefore leaves the table as it is. So does adding a subscription: all operations are its candidates
+ * until {@link #rebuildNextSlot} has reached it. Gateways that all resubscribe at once thus cause no work here.
  */
 final class SubscriptionIndex {
     private static final int MIN_TABLE_LENGTH = 1 << 8;
@@ -31,6 +32,9 @@ final class SubscriptionIndex {
 
         /** The number of the table's bitmaps in which {@link #bit} is set. */
         int bitCount;
+
+        /** Whether the table has the buckets of all {@link #subscriptions}. */
+        boolean isBuilt;
 
         Slot(int index) {
             bit = 1L << index;
@@ -51,23 +55,21 @@ final class SubscriptionIndex {
         Slot slot = selectSlot();
         slot.subscriptions.add(subscription);
         slotsBySubscription.put(subscription, slot);
-        addBuckets(subscription, subscription.getBuckets());
+        slot.isBuilt = false;
     }
 
     void removeSubscription(BucketSubscription subscription) {
-        requireNonNull(slotsBySubscription.remove(subscription)).subscriptions.remove(subscription);
+        getSlot(subscription).subscriptions.remove(subscription);
+        slotsBySubscription.remove(subscription);
     }
 
     /** Must be called with the buckets that {@code subscription} has added, before it receives the next entry. */
     void addBuckets(BucketSubscription subscription, Collection<String> buckets) {
-        if (buckets.isEmpty()) {
-            return;
+        Slot slot = getSlot(subscription);
+        if (slot.isBuilt && !buckets.isEmpty()) {
+            growTable();
+            setBits(slot, buckets);
         }
-        int bucketCount = slots.stream().mapToInt(Slot::countBuckets).sum();
-        while (table.length < bucketCount) {
-            doubleTable();
-        }
-        setBits(requireNonNull(slotsBySubscription.get(subscription)), buckets);
     }
 
     /**
@@ -78,7 +80,8 @@ final class SubscriptionIndex {
             List<Operation> operations, List<BucketSubscription> subscriptions) {
         long requestedBits = 0;
         for (BucketSubscription subscription : subscriptions) {
-            requestedBits |= requireNonNull(slotsBySubscription.get(subscription)).bit;
+            Slot slot = getSlot(subscription);
+            requestedBits |= slot.isBuilt ? slot.bit : 0;
         }
         List<List<Operation>> candidatesBySlot = new ArrayList<>(slots.size());
         slots.forEach(slot -> candidatesBySlot.add(new ArrayList<>()));
@@ -87,25 +90,41 @@ final class SubscriptionIndex {
                 candidatesBySlot.get(Long.numberOfTrailingZeros(bits)).add(operation);
             }
         }
-        return subscription -> candidatesBySlot.get(
-                Long.numberOfTrailingZeros(requireNonNull(slotsBySubscription.get(subscription)).bit));
+        return subscription -> {
+            Slot slot = getSlot(subscription);
+            return slot.isBuilt ? candidatesBySlot.get(Long.numberOfTrailingZeros(slot.bit)) : operations;
+        };
     }
 
-    /** Rebuilds at most one slot, if over a third of its bits are stale and they are enough to cause false candidates. */
-    void clearStaleBits() {
-        for (Slot slot : slots) {
-            if (slot.bitCount > slot.countBuckets() * 3L / 2 + table.length / 1024) {
-                for (int index = 0; index < table.length; index++) {
-                    table[index] &= ~slot.bit;
-                }
-                slot.bitCount = 0;
-                slot.subscriptions.forEach(subscription -> setBits(slot, subscription.getBuckets()));
-                return;
-            }
+    /** Rebuilds at most one slot: one with a new subscription, or else one with many stale bits. */
+    void rebuildNextSlot() {
+        Stream.concat(
+                        slots.stream().filter(slot -> !slot.isBuilt),
+                        slots.stream().filter(this::hasManyStaleBits))
+                .findFirst()
+                .ifPresent(this::rebuildSlot);
+    }
+
+    /** Over a third of the bits must be stale, and they must cause a false candidate for one operation in 1,024. */
+    private boolean hasManyStaleBits(Slot slot) {
+        return slot.bitCount > slot.countBuckets() * 3L / 2 + table.length / 1024;
+    }
+
+    private void rebuildSlot(Slot slot) {
+        growTable();
+        for (int index = 0; slot.bitCount > 0 && index < table.length; index++) {
+            table[index] &= ~slot.bit;
         }
+        slot.bitCount = 0;
+        slot.subscriptions.forEach(subscription -> setBits(slot, subscription.getBuckets()));
+        slot.isBuilt = true;
     }
 
-    /** Prefers a slot that has become empty: after a resubscription, its bits are already the right ones. */
+    private Slot getSlot(BucketSubscription subscription) {
+        return requireNonNull(slotsBySubscription.get(subscription));
+    }
+
+    /** Subscriptions share a slot only if there are more than 64. */
     private Slot selectSlot() {
         if (slots.size() < Long.SIZE && slots.stream().noneMatch(slot -> slot.subscriptions.isEmpty())) {
             slots.add(new Slot(slots.size()));
@@ -114,11 +133,13 @@ final class SubscriptionIndex {
     }
 
     /** A bucket's index gains one high bit, so two copies of the table have its bitmap whichever value that bit has. */
-    private void doubleTable() {
-        int length = table.length;
-        table = Arrays.copyOf(table, 2 * length);
-        System.arraycopy(table, 0, table, length, length);
-        slots.forEach(slot -> slot.bitCount *= 2);
+    private void growTable() {
+        int bucketCount = slots.stream().mapToInt(Slot::countBuckets).sum();
+        for (int length = table.length; length < bucketCount; length *= 2) {
+            table = Arrays.copyOf(table, 2 * length);
+            System.arraycopy(table, 0, table, length, length);
+            slots.forEach(slot -> slot.bitCount *= 2);
+        }
     }
 
     private void setBits(Slot slot, Collection<String> buckets) {

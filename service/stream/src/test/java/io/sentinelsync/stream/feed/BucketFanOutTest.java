@@ -122,6 +122,18 @@ class BucketFanOutTest {
         await().untilAsserted(() -> assertThat(listRecipientsOfOperations()).containsExactly(3L, 1L, 2L, 4L));
     }
 
+    @Test
+    void deliversBucketThatIsAddedAfterSubscriptionWasIndexed() {
+        openSubscription(1, 1, List.of("x")).join();
+        publisher.handleTick();
+        var update = new Update(STREAM, 1, 2, 0, List.of("y"), List.of(), List.of(), List.of());
+        publisher.getFanOut().updateSubscription(update).join();
+
+        publishEntry(1, List.of("y"), List.of());
+
+        await().untilAsserted(() -> assertThat(listRecipientsOfOperations()).containsExactly(1L));
+    }
+
     /** Stops the fan-out thread inside its first push to gateway 1. */
     private void blockFanOut() {
         sendPermit = new CompletableFuture<>();

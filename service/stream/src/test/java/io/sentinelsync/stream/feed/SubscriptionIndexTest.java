@@ -43,8 +43,8 @@ class SubscriptionIndexTest {
             changed.getBuckets().removeIf(bucket -> random.nextBoolean());
             changed.getBuckets().addAll(added);
             index.addBuckets(changed, added);
-            if (random.nextBoolean()) {
-                index.clearStaleBits();
+            for (int count = random.nextInt(4); count > 0; count--) {
+                index.rebuildNextSlot();
             }
             List<BucketSubscription> group = List.of(changed, subscriptions.get(random.nextInt(subscriptions.size())));
             Function<BucketSubscription, List<Operation>> candidates = index.findCandidates(OPERATIONS, group);
@@ -58,12 +58,26 @@ class SubscriptionIndexTest {
     @Test
     void clearsBitsOfEndedSubscriptionFromReusedSlot() {
         addSubscription(OPERATIONS.stream().map(Operation::bucket).toList());
+        index.rebuildNextSlot();
         index.removeSubscription(subscriptions.remove(0));
         addSubscription(List.of("user[7]"));
         assertThat(index.findCandidates(OPERATIONS, subscriptions).apply(subscriptions.get(0)))
                 .hasSize(BUCKET_COUNT);
 
-        index.clearStaleBits();
+        index.rebuildNextSlot();
+
+        assertThat(index.findCandidates(OPERATIONS, subscriptions).apply(subscriptions.get(0)))
+                .contains(OPERATIONS.get(7))
+                .hasSizeLessThan(10);
+    }
+
+    @Test
+    void clearsBitsOfRemovedBuckets() {
+        addSubscription(OPERATIONS.stream().map(Operation::bucket).toList());
+        index.rebuildNextSlot();
+        subscriptions.get(0).getBuckets().retainAll(List.of("user[7]"));
+
+        index.rebuildNextSlot();
 
         assertThat(index.findCandidates(OPERATIONS, subscriptions).apply(subscriptions.get(0)))
                 .contains(OPERATIONS.get(7))
