@@ -181,6 +181,8 @@ class BucketStoreTest {
 
     @Test
     void compactionKeepsOperationsThatAreAppliedAfterItsScan() {
+        // The end of the first snapshot changes the partitions' generation, which would cancel the transaction.
+        publishCheckpoint();
         IntStream.range(0, 10).forEach(update -> model.putRow(BUCKET, 0, 10));
         bounds = new CompactionBounds(publishCheckpoint(), 0);
         var transactionCount = new AtomicInteger();
@@ -191,7 +193,8 @@ class BucketStoreTest {
             return false;
         });
 
-        assertThat(transactionCount).hasPositiveValue();
+        assertThat(BucketHead.readFrom(store.getDatabase(), new BucketKeys(BUCKET)).sweptOpId)
+                .isPositive();
         assertThat(syncClient(new ModelClient(BUCKET)))
                 .filteredOn(Operation.Kind.PUT::equals)
                 .hasSize(1 + transactionCount.get());
