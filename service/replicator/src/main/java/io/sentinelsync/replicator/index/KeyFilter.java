@@ -5,7 +5,6 @@ import com.google.common.hash.Funnels;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.rocksdb.RocksBatch;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.rocksdb.RocksError;
 import io.sentinelsync.rocksdb.RocksFamily;
@@ -47,6 +46,7 @@ final class KeyFilter {
 
     private final RocksStore store;
     private final RocksFamily family;
+    private final WriteBehindBuffer buffer;
     private final Executor scanExecutor;
 
     /** By {@link IndexKeys#getCollectionPrefix}. A collection is added at its first miss. */
@@ -56,14 +56,15 @@ final class KeyFilter {
     private double freeBitCount;
 
     /** All filters together take at most {@code maxBytes}, apart from those that a running scan will replace. */
-    KeyFilter(RocksStore store, RocksFamily family, Executor scanExecutor, long maxBytes) {
+    KeyFilter(RocksStore store, RocksFamily family, WriteBehindBuffer buffer, Executor scanExecutor, long maxBytes) {
         this.store = store;
         this.family = family;
+        this.buffer = buffer;
         this.scanExecutor = scanExecutor;
         freeBitCount = (double) Byte.SIZE * maxBytes;
     }
 
-    /** Returns false only if the store lacks {@code key}. */
+    /** Returns false only if the store and the buffer lack {@code key}. */
     boolean mightContain(Bytes key) {
         CollectionState collection = findCollection(key);
         Filter filter = collection == null ? null : collection.completeFilter;
@@ -87,10 +88,10 @@ final class KeyFilter {
     }
 
     /**
-     * Commits {@code batch}, which consists of {@code changes}. Every write must come through here: the monitor makes it
+     * Adds the {@code changes} of one entry to the buffer. Every write must come through here: the monitor makes it
      * either precede a scan or reach that scan's filter.
      */
-    synchronized void commitBatch(RocksBatch batch, Iterable<IndexChange> changes) {
+    synchronized void addChanges(Iterable<IndexChange> changes) {
         for (IndexChange change : changes) {
             CollectionState collection = findCollection(change.key());
             if (collection != null) {
@@ -98,7 +99,7 @@ final class KeyFilter {
                 addKey(collection.incompleteFilter, change.key());
             }
         }
-        batch.commit();
+        buffer.addChanges(changes);
     }
 
     private @Nullable CollectionState findCollection(Bytes key) {
@@ -132,6 +133,7 @@ final class KeyFilter {
             }
             Filter filter = beginBuild(collection, Math.max(keyCount, previous == null ? 0 : previous.capacity()));
             if (filter != null) {
+                buffer.drainChanges();
                 scanKeys(filter, startKey, endKey);
                 finishBuild(collection, filter);
             }

@@ -54,17 +54,17 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         this.directory = directory;
         databaseDirectory = directory.resolve("index");
         store = openIntactStore();
-        keyFilter = new KeyFilter(store, FAMILY, backgroundExecutor, MAX_FILTER_BYTES);
+        keyFilter = new KeyFilter(store, FAMILY, buffer, backgroundExecutor, MAX_FILTER_BYTES);
     }
 
     @Override
     public @Nullable Bytes readValue(Bytes key) {
+        if (!keyFilter.mightContain(key)) {
+            return null;
+        }
         IndexChange buffered = buffer.findChange(key);
         if (buffered != null) {
             return buffered.value();
-        }
-        if (!keyFilter.mightContain(key)) {
-            return null;
         }
         try {
             byte[] value = store.get(FAMILY, key.toArray());
@@ -94,7 +94,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     /** Applies {@code changes} atomically and in order. They are durable after the next {@link #flush}. */
     public void writeChanges(Iterable<IndexChange> changes) {
-        buffer.addChanges(changes);
+        keyFilter.addChanges(changes);
     }
 
     public void flush() {
@@ -120,7 +120,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
             DurableFiles.movePath(sourceDirectory, databaseDirectory);
         }
         RocksStore opened = openStore();
-        keyFilter = new KeyFilter(opened, FAMILY, backgroundExecutor, MAX_FILTER_BYTES);
+        keyFilter = new KeyFilter(opened, FAMILY, buffer, backgroundExecutor, MAX_FILTER_BYTES);
         store = opened;
         isCorrupted = false;
     }
@@ -165,7 +165,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
                     batch.put(FAMILY, change.key().toArray(), value.toArray());
                 }
             }
-            keyFilter.commitBatch(batch, changes);
+            batch.commit();
         } catch (ServiceException e) {
             throw recordCorruption(e);
         }

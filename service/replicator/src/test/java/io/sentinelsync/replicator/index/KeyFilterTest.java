@@ -21,13 +21,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyFilterTest {
     private final RocksResources resources = new RocksResources(64 << 20);
+    private final WriteBehindBuffer buffer = new WriteBehindBuffer(10_000, Runnable::run, this::writeBatch);
     private RocksStore store;
     private KeyFilter filter;
 
     @BeforeEach
     void openStore(@TempDir Path directory) {
         store = RocksStore.open(resources, directory, List.of());
-        filter = new KeyFilter(store, RocksFamily.DEFAULT, Runnable::run, 1 << 20);
+        filter = new KeyFilter(store, RocksFamily.DEFAULT, buffer, Runnable::run, 1 << 20);
     }
 
     @AfterEach
@@ -45,6 +46,16 @@ class KeyFilterTest {
         writeKeys(120_000, 130_000);
 
         assertThat(countAcceptedKeys(0, 130_000)).isEqualTo(130_000);
+        assertThat(countAcceptedKeys(-1000, 0)).isLessThan(30);
+    }
+
+    @Test
+    void acceptsKeysThatAreStillBufferedWhenScanBegins() {
+        writeKeys(0, 10);
+
+        recordMisses(1);
+
+        assertThat(countAcceptedKeys(0, 10)).isEqualTo(10);
         assertThat(countAcceptedKeys(-1000, 0)).isLessThan(30);
     }
 
@@ -76,7 +87,7 @@ class KeyFilterTest {
 
     @Test
     void largeCollectionWithoutMissesTakesNoMemoryFromAnother() {
-        filter = new KeyFilter(store, RocksFamily.DEFAULT, Runnable::run, 130_000);
+        filter = new KeyFilter(store, RocksFamily.DEFAULT, buffer, Runnable::run, 130_000);
         writeKeys(IntStream.range(0, 400_000).mapToObj(number -> createKey("cold", number)));
         writeKeys(0, 20_000);
         store.flush();
@@ -101,12 +112,14 @@ class KeyFilterTest {
     }
 
     private void writeKeys(Stream<Bytes> keys) {
-        List<IndexChange> changes =
-                keys.map(key -> new IndexChange(key, Bytes.EMPTY)).toList();
+        filter.addChanges(keys.map(key -> new IndexChange(key, Bytes.EMPTY)).toList());
+    }
+
+    private void writeBatch(List<IndexChange> changes) {
         try (RocksBatch batch = store.createBatch()) {
             changes.forEach(
                     change -> batch.put(RocksFamily.DEFAULT, change.key().toArray(), new byte[0]));
-            filter.commitBatch(batch, changes);
+            batch.commit();
         }
     }
 
