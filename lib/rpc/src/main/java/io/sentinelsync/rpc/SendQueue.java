@@ -2,6 +2,7 @@ package io.sentinelsync.rpc;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -39,6 +40,15 @@ final class SendQueue {
     }
 
     void writeFrame(Channel channel, ByteBuf frame) {
+        if (!channel.eventLoop().inEventLoop()) {
+            // Netty logs an error if another thread adds a listener after the event loop has stopped.
+            try {
+                channel.eventLoop().execute(() -> writeFrame(channel, frame));
+            } catch (RejectedExecutionException e) {
+                discardFrame(frame);
+            }
+            return;
+        }
         int size = frame.readableBytes();
         channel.writeAndFlush(frame).addListener(write -> addBytes(-size));
     }

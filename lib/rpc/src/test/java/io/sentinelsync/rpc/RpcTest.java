@@ -153,6 +153,21 @@ class RpcTest {
     }
 
     @Test
+    void discardsResponseThatCompletesAfterServerHasStopped() {
+        var meters = new SimpleMeterRegistry();
+        server.exportMeters(meters);
+        var handlerResult = new CompletableFuture<Bytes>();
+        server.register(ECHO, request -> handlerResult);
+        client.call(server.getAddress(), ECHO, Bytes.EMPTY, TIMEOUT);
+        await().atMost(TIMEOUT).until(() -> handlerResult.getNumberOfDependents() > 0);
+        server.close();
+
+        handlerResult.complete(Bytes.fromUtf8("late"));
+
+        assertThat(meters.get("sentinelsync.rpc.queued.bytes").gauge().value()).isZero();
+    }
+
+    @Test
     void keepsGuaranteedBytesForConnectionWhenAnotherHasUsedBudget() {
         var budget = new SendQueue.Budget(2 * SendQueue.GUARANTEED_BYTES);
 

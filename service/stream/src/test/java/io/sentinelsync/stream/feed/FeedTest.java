@@ -101,6 +101,8 @@ class FeedTest {
         subscribeBucket("x");
         members.get(1).firstIndex = 3;
         members.get(1).appendEntry(StreamState.STREAMING, "x");
+        // The member could deliver the entry from its cache until the next tick evicts it.
+        members.get(1).publisher.handleTick();
         members.get(0).rpc.close();
 
         waitForEvents("gap 1", "subscribed [x] 1", "gap 2");
@@ -283,7 +285,7 @@ class FeedTest {
         }
     }
 
-    /** A member with no entry cache, so that every delivery reads its log. */
+    /** A member that caches only its last entry, until the next tick, so that most deliveries read its log. */
     private final class FakeMember implements FeedSource {
         final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
         final List<FeedEntry> entries = new CopyOnWriteArrayList<>();
