@@ -39,3 +39,12 @@ a larger scan, or a migration, and never a wrong row.
 
 `InPlaceRulesIT` has three nodes on a machine that other work loaded, and a table of 110 rows that shares its buckets with one of 110,000. Each change of the small table scanned
 its 6,820 bytes. The longest confirmation during each of eight changes was 624, 211, 456, 193, 144, 137, 206 and 27 ms.
+
+The limit was first 100 MiB, from the 9 s for each GB of a re-snapshot. It was measured only with about twice as many runnable threads as cores, by adding a table of 1 KB documents and then changing every row four times:
+
+| Table | Longest confirmation in each of five changes |
+|---|---|
+| 90,000 documents | 5.3, 2.9, 2.3, 3.1 and 3.2 s |
+| 40,000 documents, under a higher load | 4.3, 2.5, 2.6, 4.0 and 1.4 s |
+
+The limit is now 40 MiB, for slack. These runs do not show that a change at the limit stays under 2 s; that needs a measurement on machines that run nothing else.

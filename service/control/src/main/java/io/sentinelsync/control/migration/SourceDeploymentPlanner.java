@@ -39,14 +39,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans deployments from the documents of the source and the stream's stored rows. Thread-safe. */
 public final class SourceDeploymentPlanner implements DeploymentPlanner {
-    /** A scan of this size takes about 1 s, which leaves 1 s for the barriers and polls around it. */
-    private static final long MAX_SCAN_BYTES = 100 << 20;
+    /** At 9 s for each GB, this scan takes a fifth of the 2 s that confirmations may wait; see journal/rules-in-place.md. */
+    private static final long MAX_SCAN_BYTES = 40 << 20;
 
     /** A smaller document costs a scan about as much as one of this size. */
     private static final long MIN_DOCUMENT_COST_BYTES = 1 << 10;
 
     private static final long ROW_COST_BYTES = 256;
-    private static final long COLLECTION_COST_BYTES = 1 << 20;
+    private static final long COLLECTION_COST_BYTES = 256 << 10;
     private static final int SAMPLE_DOCUMENT_COUNT = 100;
     private static final int CHUNK_DOCUMENT_COUNT = 5000;
 
