@@ -40,7 +40,7 @@ abstract class ScenarioTestBase {
     /** The arguments of a class that runs each scenario with many seeds. */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("simulation.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.scenarioSeedCount", 5));
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.scenarioSeedCount", 10));
     }
 
     @BeforeEach
