@@ -43,7 +43,7 @@ The traces put the tail on **one or two machines that are out of CPU: those that
 |---|---|---|
 | Followers campaign as soon as the leader's connections close, and feeds leave it at their next tick | The kernel reports a crash at once; the timer waited 350 ms | None beyond the timers |
 | The writer's order prefers the node whose last restart is the earliest | See above | `submit` had a p90 of at most 41 ms in the same seconds of the second run |
-| `ConnectPacer` starts a twentieth of the waiting connects at each tick, at least 10, and users with a recent checkpoint request first | A gateway started all 1,000 reconnections in one tick | **None.** The peak of cores did not fall. The minimum lets a gateway with eight rule sets start 800 connects a second, which is probably too many |
+| `ConnectPacer` starts a twentieth of the waiting connects at each tick, at least 10, and users with a recent checkpoint request first | A gateway started all 1,000 reconnections in one tick | **None, so it is reverted** (05ae7a6). The peak of cores did not fall. The minimum lets a gateway with eight rule sets start 800 connects a second, which is probably too many |
 | `LeaderSearch` is deleted; a feed leaves a silent member after 300 ms instead of 450, and waits for the election at a follower | [Its gain was within the noise](failover.md#the-other-machines-clients) | The pause got worse. Its excess was in `spool`, `evaluation` and `raft`, and `feed` had a p90 of 96 ms against 68 |
 | The connection rebalancer is deleted | It had no measured gain, and each episode is another wave | |
 

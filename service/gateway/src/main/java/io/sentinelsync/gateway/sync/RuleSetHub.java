@@ -330,7 +330,6 @@ public final class RuleSetHub {
                             .get(request.userKey())
                             .forEach(session -> session.confirmCheckpoint(request.checkpointId()));
                 }
-                connectPacer.recordRequest(request.userKey());
                 requests.observeRequest(view.getStreamId(), request);
                 if (router.observeBarrier(view.getStreamId(), request)) {
                     scheduleMisroutedSessions();

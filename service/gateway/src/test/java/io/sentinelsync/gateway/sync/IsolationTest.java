@@ -128,8 +128,8 @@ class IsolationTest {
     }
 
     @Test
-    void startsFractionOfWaitingConnectsAtEachTick() {
-        int clientCount = 2000;
+    void startsLimitedNumberOfConnectsAtEachTick() {
+        int clientCount = 4 * ConnectPacer.MAX_CONNECTS_PER_TICK;
         StreamView view = simulation
                 .hubs
                 .get(0)
@@ -138,25 +138,9 @@ class IsolationTest {
         List<SimulatedTablet> clients = connectClients(clientCount);
 
         simulation.advanceTime(RuleSetHub.TICK_INTERVAL.toMillis() + 90);
-        assertThat(view.getSessions()).hasSizeBetween(2, clientCount / ConnectPacer.WAITING_CONNECTS_PER_START + 3);
-        simulation.advanceTime(8000);
-        assertThat(clients).allMatch(client -> client.client.getCheckpointId() > 0);
-    }
-
-    @Test
-    void startsConnectOfUserWithRecentCheckpointRequestFirst() {
-        var answer = simulation.requestCheckpoint("ana");
+        assertThat(view.getSessions()).hasSizeBetween(2, ConnectPacer.MAX_CONNECTS_PER_TICK + 3);
         simulation.deliverMessages();
-        simulation.publishCheckpoint();
-        simulation.advanceTime(5000);
-        List<SimulatedTablet> others = connectClients(2000);
-        var ana = new SimulatedTablet(simulation, "ana");
-        ana.connectTo(simulation.hubs.get(0));
-
-        simulation.advanceTime(1000);
-
-        assertThat(ana.client.getCheckpointId()).isGreaterThanOrEqualTo(answer.getNow(null));
-        assertThat(others.get(1500).client.getCheckpointId()).isZero();
+        assertThat(clients).allMatch(client -> client.client.getCheckpointId() > 0);
     }
 
     private List<SimulatedTablet> connectClients(int count) {
