@@ -144,7 +144,7 @@ final class RatisLog implements ReplicatedLog {
     @Override
     public boolean isCaughtUp() {
         RatisMember member = lifecycle.getMember();
-        return member != null && member.isRunning() && member.isCaughtUp();
+        return member != null && member.isRunning() && member.isCaughtUpOnDisk();
     }
 
     @Override

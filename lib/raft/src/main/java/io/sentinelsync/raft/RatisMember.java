@@ -5,6 +5,7 @@ import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -165,6 +166,13 @@ final class RatisMember {
 
     boolean isCaughtUp() {
         return !getLastEntry().precedes(group.getVoteFloor());
+    }
+
+    /** Unlike {@link #isCaughtUp}, this holds after a stop, which discards the entries that are queued for the disk. */
+    boolean isCaughtUpOnDisk() {
+        EntryId syncedEntry = findEntryId(division.getRaftLog().getFlushIndex());
+        return isCaughtUp()
+                && !Objects.requireNonNullElse(syncedEntry, EntryId.NONE).precedes(group.getVoteFloor());
     }
 
     /**

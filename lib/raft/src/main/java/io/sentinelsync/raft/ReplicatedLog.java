@@ -63,7 +63,7 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Returns true if every member is empty and none may found the group, so that it cannot start. */
     boolean isLost();
 
-    /** Returns whether this member has every entry that the group had when the member started. */
+    /** Returns whether this member has synced every entry that the group had when the member started. */
     boolean isCaughtUp();
 
     /** Returns the size of the log's files, as of the last few seconds. */

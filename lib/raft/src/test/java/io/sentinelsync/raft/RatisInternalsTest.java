@@ -6,16 +6,19 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,6 +145,35 @@ class RatisInternalsTest {
         }
     }
 
+    /** Ratis drops the entries that are queued for the disk when it closes, so they must not count. */
+    @Test
+    void wipedMemberIsCaughtUpOnlyOnceItsLogIsSynced() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            int follower = (group.awaitLeader() + 1) % 3;
+            String memberId =
+                    getMember(group, follower).getDivision().getMemberId().toString();
+            group.stopNodes(follower);
+            group.wipeDisk(follower);
+            var workerStart = new CompletableFuture<Boolean>();
+            CodeInjectionForTesting.put(
+                    "SegmentedRaftLogWorker.runWorker",
+                    (localId, remoteId, arguments) ->
+                            Thread.currentThread().getName().contains(memberId) && workerStart.join());
+            try {
+                group.startNodes(follower);
+                await().atMost(TestGroup.TIMEOUT)
+                        .ignoreException(ServiceException.class)
+                        .until(() -> getMember(group, follower).isCaughtUp());
+
+                assertThat(group.getNode(follower).log().isCaughtUp()).isFalse();
+            } finally {
+                workerStart.complete(true);
+            }
+            await().atMost(TestGroup.TIMEOUT).until(group.getNode(follower).log()::isCaughtUp);
+        }
+    }
+
     @Test
     void entryOfOneFragmentIsNotCopied() throws IOException {
         try (var group = new TestGroup(directory, 1)) {
@@ -158,6 +190,10 @@ class RatisInternalsTest {
     }
 
     private static RatisMember getLeaderMember(TestGroup group) {
-        return ((RatisLog) group.getNode(group.awaitLeader()).log()).getRunningMember();
+        return getMember(group, group.awaitLeader());
+    }
+
+    private static RatisMember getMember(TestGroup group, int nodeIndex) {
+        return ((RatisLog) group.getNode(nodeIndex).log()).getRunningMember();
     }
 }
