@@ -23,13 +23,13 @@ last close, so `LogMaintenance` holds each file open while Ratis unlinks it. Alt
 | Files held open | lost; 12.1; 19.7 | lost; 37; 48 | lost; 62; 62 | lost; 62; 64 |
 | The same, with early entries (below) | 7.6; 7.7; 9.5 | 17; 16; 27 | 26; 23; 63 | 43; 28; 63 |
 
-These eight runs had no violation. The lost run was stopped 36 s after its load, before its final check had ended; that check took 27 to 35 s in four
-of the others. Four of the five runs with temporary builds were stopped in the same way, so only the last of them was checked, with no violation.
+These eight runs had no violation. The lost run was stopped 36 s after its load, before its final check had ended; that check took 27 to 35 s in the four
+runs in which it was timed. Of six runs with temporary builds, only the one of 96 s below reached the end of its check, with no violation.
 
 The measured version purged one segment at a time. A purge waits behind the queued entries, so that could have fallen behind a snapshot, and the
 kept version holds up to 32. With it, the longest `raft` stage in 98 s was 86 ms.
 
-The `feed` stage had a p99.9 above 100 ms in three of the five runs with the change, and in none without. Freeing files was suspected. In a separate test, ten deletions
+The `feed` stage had a p99.9 above 100 ms in three of the five runs with the change, and in none of the three without. Freeing files was suspected. In a separate test, ten deletions
 of 256 MB did not delay a TCP echo from that machine, whether at once or spread over a second, while large synced writes delayed it by up to 190 ms.
 So deletions are not paced. The cause of the `feed` tail is not established.
 
@@ -75,14 +75,19 @@ checkpoints is unaffected. The limit grows by 64 KiB with each uncommitted entry
 | The growing limit | 33 / 106 | 66 / 176 |
 | **And only full requests on the bulk connection, and entries up to 500 KB announced early (kept)** | 22 / 166 | 51 / 247 |
 
-Each p99 here rests on about 20 requests in 12 s, so it decides nothing; the p90s of the total were 166, 131, 127 and 119.
+Each p99 here rests on about 20 requests, so it decides nothing; the p90s of the total were 166, 131, 127 and 119.
 
 ## What limits the log now
 
 **The limit of 4 ms is not reached.** The best median was 7.6 ms. A follower needs 1.1 to 1.8 ms from receipt to reply, and the rest is the tunnel, which
 carries each entry to two followers at about 50 MB/s each. At 60,000 writes/s the leader's apply thread used 0.35 cores, two thirds of it in the index's
 RocksDB write, and its log worker 0.15. A follower still needed only 2 to 3 ms of a call that took 23. So the network limits the log here, not a thread.
-@60K@
+
+**One stream does not reliably carry 60,000 writes/s on three such machines.** A later run of the kept code fell behind:
+`spool` took 8 s at the median and 16 s at p99, with no violation, while `raft` took 29 / 101 ms and the service used 8.9 cores. In a third run the stream fetched
+about as many events with early entries as without, and its leader changed twice without a log line. Neither the lag nor those changes were explained.
+
+
 ## Not built
 
 - **The JDK's CRC32C in Ratis.** Ratis creates `PureJavaCrc32C` in a private final field of each segment's stream, and has no setting for it. Replacing it
