@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeEach;
@@ -200,6 +201,8 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
 
     private Checkpoint confirmEditOnEveryNode() {
         cluster.waitUntilServing(TIMEOUT);
+        // This row is compressed from feature level 3 on. An earlier release would send those bytes to the tablet.
+        writeNote("compressible", UUID.randomUUID().toString().repeat(20));
         return listNodes().stream().map(node -> confirmEdit()).toList().get(2);
     }
 
