@@ -16,7 +16,7 @@ All figures are from virtual machines with a tunnelled network: four service nod
 | The spool pushes | It needs a subscription with its own credits, expiry and recovery after a lost connection |
 | Reads that name their predecessor | Chosen. The replies equal those of serial reads, so the stream's checks of counts and digests are unchanged, and the spool keeps only one position for each read |
 | Stored blocks, filtered on the leader | Not built. Compressing the filtered reply also halves the bytes, and does so for a stream that reads few events too. It costs the reader about 0.4 cores at 60,000 events/s |
-| Zstandard for live replies too | One run at 60,000 writes/s, where most replies are a backlog anyway, and no comparison that finished. Not adopted: on a fast network it would add latency and CPU |
+| Zstandard for live replies too | One run each at 30,000 and 60,000 writes/s, whose counterparts without it did not finish. Not adopted: on a fast network it would add latency and CPU |
 | Slices of 512 KiB, evaluated on a pool and sequenced on another thread | Replaced. A live batch was smaller than one slice, so its index reads ran in series. Slices are now 64 KiB, and the fetch thread takes those that the pool has not started |
 
 For placement, the metadata has no write rates, so no planner knows which leader is heavy. A reader therefore counts as two leaders, which keeps twelve leaders off the readers
@@ -25,7 +25,7 @@ of twelve nodes. That step has a test but no measurement of its own.
 ## Results
 
 The window and the small slices were measured together, because the runs that were to separate them did not finish. `workloads/full-writes.yaml` has 30,000 writes/s in one stream.
-These are four consecutive runs of 30 s:
+The first four rows are consecutive runs of 30 s, and the last two are a later pair with a larger source machine:
 
 | Build | `spool` | `evaluation` | `raft` | Own share | Cores |
 |---|---|---|---|---|---|
@@ -33,8 +33,10 @@ These are four consecutive runs of 30 s:
 | Before | 41 / 342 | 9.0 / 35 | 14 / 32 | 79 / 395 | 5.6 |
 | Window | 20 / 104 | 4.7 / 37 | 29 / 77 | 73 / 196 | 5.9 |
 | Before | 38 / 438 | 10 / 33 | 13 / 29 | 76 / 483 | 5.4 |
+| Before | 33 / 184 | 11 / 40 | 16 / 42 | 73 / 246 | 5.3 |
+| Window, with Zstandard for live replies and later changes to the log | 8.5 / 48 | 3.3 / 15 | 14 / 47 | 40 / 148 | 6.2 |
 
-For the catch-up, the same writes go to two streams, and the one with 16,000 writes/s is paused for 15 s. The first pair preceded compressed rows and the change to the budget below.
+For the catch-up, the same writes go to two streams, and the one with 16,000 writes/s is paused for 15 s. The first pair preceded compressed rows and the change to the budget below. In the other runs, the new build also had three later commits to the log.
 
 | Build | Rate over the live rate | The other stream's own share, over the whole run |
 |---|---|---|
@@ -51,12 +53,12 @@ storage's backpressure can both cause that, and the runs do not say which did.
 
 - **`spool` is not one hop.** A probe polled both readers' heads from the leader. The events arrived 4.5 ms at the median after the small notice from the same reader, because
   a reader gets about 136 events, or 140 KB, from each fetch, and the bump travels with them. Reading from whichever reader is first would gain only another 0.8 ms.
-- **At 60,000 writes/s** one run kept up with an own share of 116 / 328, and one lagged by more than 2 s. In the first, the readers were behind the source (`delivery` 135 / 913) with their
+- **At 60,000 writes/s** one run, with Zstandard for live replies, kept up with an own share of 116 / 328, and one without it lagged by more than 2 s. In the first, the readers were behind the source (`delivery` 135 / 913) with their
   threads mostly idle, so the uncompressed connection from the source is the likely limit. Their batches then grow to megabytes, and `spool` was 73 / 258. The leader's fetch thread used
   at most half a core, and its evaluation pool 1.2.
 - `submit` was 1.2 to 1.8 ms at the median, which is one hop on this network, and was left alone.
-- Three runs of the new code, at least two of them with a stream that had been behind, had not finished their drain after 23 to 33 s, where others took about 10 s. They were ended without
-  a report, and the cause is unknown.
+- Four runs of the new code were ended without a report, because the benchmark's drain had not finished after 23 to 33 s. Drains of 22 s with the new code and of 27 s with
+  the old one ended with no violation, so the benchmark's checker is probably just behind the source, but those four runs prove nothing.
 
 ## The background budget
 
