@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -147,9 +146,6 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     /** Most lookups are for documents outside the stream's rules, so the memtable has a Bloom filter too. */
     private static void configureFamily(ColumnFamilyOptions options) {
         options.setMemtablePrefixBloomSizeRatio(0.01).setMemtableWholeKeyFiltering(true);
-        // A read probes the filter of each small run, and finding it in the block cache takes longer than the probe.
-        var tableConfig = (BlockBasedTableConfig) options.tableFormatConfig();
-        options.setTableFormatConfig(tableConfig.setPinL0FilterAndIndexBlocksInCache(true));
         // With fewer runs, the large ones of a snapshot leave no room for small ones, and each flush rewrites all
         // updates.
         RocksFamily.useUniversalCompaction(options, 12, 100, 50);
