@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param id names these rules in requests to spools and scan workers, which refuse an ID that they do not know. For
  *     revision 0 it is the stream's ID
- * @param revision the number of changes in place before these rules; the stream's log and head carry it
+ * @param revision 0 at first, and higher after each change in place; the stream's log and head carry it
  * @param version the number that the operator sees
  * @param renamedPrefixes the bucket prefixes that differ from the compiler's, because earlier revisions have set them
  */

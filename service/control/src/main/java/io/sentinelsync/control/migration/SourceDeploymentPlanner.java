@@ -49,6 +49,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     private static final long COLLECTION_COST_BYTES = 256 << 10;
     private static final int SAMPLE_DOCUMENT_COUNT = 100;
     private static final int CHUNK_DOCUMENT_COUNT = 5000;
+    private static final int MAX_REVISION_STEP = 1 << 16;
 
     /** Outlasts an election in the source or the stream, which must not turn a small change into a migration. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
@@ -176,9 +177,13 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
 
     private StreamRules createRevision(StreamRecord active, String rulesText) {
         StreamRules latest = active.getLatestRules();
+        var random = new SecureRandom();
+        // A restore of the metadata can lose a revision that a log or a gateway still names. A random step keeps the
+        // next one
+        // from taking its number.
         return new StreamRules(
-                StreamId.generate(new SecureRandom()),
-                latest.revision() + 1,
+                StreamId.generate(random),
+                Math.addExact(latest.revision(), 1 + random.nextInt(MAX_REVISION_STEP)),
                 latest.version() + 1,
                 rulesText,
                 PrefixMatcher.matchPrefixes(

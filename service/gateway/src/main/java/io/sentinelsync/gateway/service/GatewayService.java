@@ -58,6 +58,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +77,8 @@ public final class GatewayService implements AutoCloseable {
     private final Address address;
     private final Metadata.Subscription subscription;
     private final Future<?> ticker;
-    private long metadataVersion = -1;
+    private @Nullable MetadataSnapshot appliedMetadata;
+    private boolean isClosed;
     private boolean isEvicting;
     private boolean isStopping;
     private boolean isActive = true;
@@ -135,9 +137,7 @@ public final class GatewayService implements AutoCloseable {
                         threads.urgentSignatureExecutor,
                         threads.backgroundExecutor),
                 hubs,
-                () -> cluster.getMetadata()
-                        .readLatest()
-                        .thenAcceptAsync(this::applyMetadata, threads.backgroundExecutor),
+                () -> cluster.getMetadata().readLatest().thenRunAsync(this::applyMetadata, threads.backgroundExecutor),
                 new ConnectionRegistry(settings.limits().maxConnections()),
                 environment.sendBudget(),
                 new UploadBudget(settings.limits()),
@@ -150,11 +150,11 @@ public final class GatewayService implements AutoCloseable {
         transport.connections().setReady(!transport.tokenVerifier().awaitsKeys());
         var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
         // A tablet that connected before this would receive RULE_SET_NOT_FOUND.
-        applyMetadata(cluster.getMetadata().getSnapshot());
+        applyMetadata();
         serverChannel = Transports.bindServer(threads.eventLoops, settings.listen(), initializer::initializeChannel);
         address = new Address(settings.listen().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
 
-        subscription = cluster.getMetadata().subscribe(this::applyMetadata);
+        subscription = cluster.getMetadata().subscribe(unused -> applyMetadata());
         ticker = PeriodicTasks.scheduleTask(
                 threads.eventLoops, this::onTimer, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);
         registerGauge("ready", statistics -> statistics.ready() ? 1 : 0);
@@ -238,10 +238,10 @@ public final class GatewayService implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (metadataVersion == Long.MAX_VALUE) {
+        if (isClosed) {
             return;
         }
-        metadataVersion = Long.MAX_VALUE;
+        isClosed = true;
         subscription.close();
         ticker.cancel(false);
         if (serverChannel.isOpen()) {
@@ -254,11 +254,16 @@ public final class GatewayService implements AutoCloseable {
         threads.close();
     }
 
-    private synchronized void applyMetadata(MetadataSnapshot snapshot) {
-        if (snapshot.getVersion() <= metadataVersion) {
+    /** Applies this node's current copy, whose version decreases if the metadata is restored from backups. */
+    private synchronized void applyMetadata() {
+        MetadataSnapshot snapshot = cluster.getMetadata().getSnapshot();
+        if (isClosed || snapshot == appliedMetadata) {
             return;
         }
-        metadataVersion = snapshot.getVersion();
+        if (appliedMetadata != null && snapshot.getVersion() <= appliedMetadata.getVersion()) {
+            hubs.values().forEach(RuleSetHub::resetMetadataVersion);
+        }
+        appliedMetadata = snapshot;
         applyLifecycle(snapshot);
         transport.connections().reserveDescriptors(countLocalDatabases(snapshot));
         Set<String> deletedNames = new HashSet<>(hubs.keySet());

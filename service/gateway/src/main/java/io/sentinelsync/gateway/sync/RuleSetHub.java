@@ -94,6 +94,11 @@ public final class RuleSetHub {
         return status;
     }
 
+    /** Makes the next {@link #updateRouting} apply whatever its version, which a restore of the metadata has lowered. */
+    public void resetMetadataVersion() {
+        scheduler.execute(router::resetMetadataVersion);
+    }
+
     public void updateRouting(MetadataSnapshot snapshot) {
         scheduler.execute(() -> applyRouting(snapshot));
     }

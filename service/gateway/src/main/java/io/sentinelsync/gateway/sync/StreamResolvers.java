@@ -3,10 +3,11 @@ package io.sentinelsync.gateway.sync;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.ServiceException;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,14 +16,17 @@ import org.slf4j.LoggerFactory;
 final class StreamResolvers {
     private static final Logger LOG = LoggerFactory.getLogger(StreamResolvers.class);
 
-    private final SyncEnvironment environment;
+    private final BiFunction<StreamRecord, StreamRules, CompletableFuture<BucketResolver>> compiler;
     private final Executor hubExecutor;
     private final Runnable onCompiled;
-    private final NavigableMap<Integer, BucketResolver> resolvers = new TreeMap<>();
-    private int lastRequestedRevision = -1;
+    private final Map<Integer, StreamRules> requestedRules = new HashMap<>();
+    private final Map<Integer, BucketResolver> resolvers = new HashMap<>();
 
-    StreamResolvers(SyncEnvironment environment, Executor hubExecutor, Runnable onCompiled) {
-        this.environment = environment;
+    StreamResolvers(
+            BiFunction<StreamRecord, StreamRules, CompletableFuture<BucketResolver>> compiler,
+            Executor hubExecutor,
+            Runnable onCompiled) {
+        this.compiler = compiler;
         this.hubExecutor = hubExecutor;
         this.onCompiled = onCompiled;
     }
@@ -33,26 +37,32 @@ final class StreamResolvers {
         return resolvers.get(revision);
     }
 
-    /** Compiles the new revisions of {@code stream}, and drops those that neither it nor the served checkpoint has. */
+    /**
+     * Compiles the revisions of {@code stream} that this object lacks, and drops those that neither it nor the served checkpoint
+     * has. After a restore of the metadata, {@code stream} can have earlier revisions again, or other rules under a known number.
+     */
     void updateRules(StreamRecord stream, int servedRevision) {
-        List<StreamRules> revisions = stream.listRules();
-        resolvers.headMap(revisions.get(0).revision()).keySet().removeIf(revision -> revision != servedRevision);
-        for (StreamRules rules : revisions) {
-            if (rules.revision() > lastRequestedRevision) {
-                lastRequestedRevision = rules.revision();
+        requestedRules
+                .values()
+                .removeIf(rules -> stream.findRevision(rules.revision())
+                        .map(current -> !current.id().equals(rules.id()))
+                        .orElse(rules.revision() != servedRevision));
+        resolvers.keySet().retainAll(requestedRules.keySet());
+        for (StreamRules rules : stream.listRules()) {
+            if (requestedRules.putIfAbsent(rules.revision(), rules) == null) {
                 compileRules(stream, rules);
             }
         }
     }
 
     private void compileRules(StreamRecord stream, StreamRules rules) {
-        environment
-                .rulesCompiler()
-                .apply(stream, rules)
+        compiler.apply(stream, rules)
                 .thenAcceptAsync(
                         resolver -> {
-                            resolvers.put(rules.revision(), resolver);
-                            onCompiled.run();
+                            if (rules.equals(requestedRules.get(rules.revision()))) {
+                                resolvers.put(rules.revision(), resolver);
+                                onCompiled.run();
+                            }
                         },
                         hubExecutor)
                 .exceptionally(failure -> {

@@ -74,6 +74,10 @@ final class StreamRouter {
         return requireNonNull(views.get(streamId));
     }
 
+    void resetMetadataVersion() {
+        metadataVersion = -1;
+    }
+
     /** Applies {@code snapshot} unless a newer one was applied, and returns whether the routing changed. */
     boolean updateRouting(MetadataSnapshot snapshot) {
         if (snapshot.getVersion() <= metadataVersion) {

@@ -72,7 +72,7 @@ final class StreamView implements BucketListener {
         this.listener = listener;
         this.decompressor = environment.decompressorFactory().apply(streamId);
         this.loader = new BucketLoader(environment.storage(), scheduler, environment.readFailureListener());
-        this.resolvers = new StreamResolvers(environment, scheduler, this::scheduleCheckpointWaiters);
+        this.resolvers = new StreamResolvers(environment.rulesCompiler(), scheduler, this::scheduleCheckpointWaiters);
         this.feed = environment.feeds().subscribeBuckets(streamId, scheduler, this);
     }
 

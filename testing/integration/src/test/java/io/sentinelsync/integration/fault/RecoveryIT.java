@@ -14,6 +14,7 @@ import io.sentinelsync.simulator.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,6 +87,9 @@ class RecoveryIT extends FaultClusterFixture {
                 requestAnswer(RULE_SET, "user-" + count).join();
             }
         }
+        // The restore loses this change in place, which the gateway has compiled.
+        cluster.getAdmin().deployRules(RULE_SET, RULES.replace("content FROM", "content, owner FROM"), Map.of());
+        waitForStream(stream -> stream.path("version").asInt() == 2);
         Checkpoint last = confirmEdit();
         members.forEach(cluster::killNode);
         for (NodeId member : members) {
