@@ -87,8 +87,9 @@ class RecoveryIT extends FaultClusterFixture {
                 requestAnswer(RULE_SET, "user-" + count).join();
             }
         }
-        // The restore loses this change in place, which the gateway has compiled.
-        cluster.getAdmin().deployRules(RULE_SET, RULES.replace("content FROM", "content, owner FROM"), Map.of());
+        // The restore loses this change in place, which the gateway has compiled. It changes no row, so the tablet's
+        // history stays valid.
+        cluster.getAdmin().deployRules(RULE_SET, RULES.replace("  notes:", "  renamed:"), Map.of());
         waitForStream(stream -> stream.path("version").asInt() == 2);
         Checkpoint last = confirmEdit();
         members.forEach(cluster::killNode);
