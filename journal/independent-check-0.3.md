@@ -66,7 +66,7 @@ Reading the fences, the offset and the gateway's bypass found no wrong answer at
 | `PromiseChecker` (105749f) | Yes. A run that did not converge failed before and still fails; only its label changes |
 | `RecoveryIT` (b10324a) | Yes, for the new design. The same assertion runs after the third member has returned, and `LostSuffixIT` covers the time before |
 | `ReplicatorServiceIT` (b10324a, 24db0c7) | Stricter. It requires a verified head, and identifies the readers' cursors |
-| `UnroutedStreamTest` (0fa5d91) | Stricter for safety. Its helper `confirmEdit` now accepts a second bump for every bypass, although only the first needs one |
+| `UnroutedStreamTest` (0fa5d91) | Stricter for safety. Its method `confirmEdit` now accepts a second bump for every bypass, although only the first needs one |
 | `findsWorkerThatReusesEarlierRead` (c771945) | Yes. The same defect must now have no effect. The test does not assert that a chunk was refused |
 | `MongoFaultIT` (c771945) | Stricter. It adds the hold and keeps the earlier assertions |
 | Ingest scenarios (90d2e74) | Stricter: more seeds, a deleted delay and a restored test |

@@ -1,7 +1,7 @@
 # The peak against MongoDB
 
 **The peak does not hold on three members of 8 cores, and the readers' cursors cost more than the target of 80 µs per write.** Half of its writes, with all
-its clients and edits, held for five minutes. [Performance](../docs/performance.md#mongodb) has that run. Every figure here is a single
+its clients and edits, held for five minutes. [Performance](performance-0.2.md#mongodb) has that run. Every figure here is a single
 measurement on MongoDB 7.0.34, on virtual machines with a tunnelled network, with a tenth of the hot documents and a 400 MB oplog.
 
 ## Why the readers fell behind
