@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rpc implements AutoCloseable {
     /** The highest feature level of this release, which it announces on every connection. */
-    public static final int SUPPORTED_FEATURE_LEVEL = 3;
+    public static final int SUPPORTED_FEATURE_LEVEL = 4;
 
     private record Route(Address peer, Lane lane) {}
 

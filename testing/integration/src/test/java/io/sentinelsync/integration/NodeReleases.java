@@ -17,7 +17,8 @@ public final class NodeReleases {
     /** The earlier releases. bin/test builds each commit in advance. */
     public enum Release {
         VERSION_0_1("f8019b9", FeatureLevel.LEVEL_1),
-        VERSION_0_2("36bac1b", FeatureLevel.LEVEL_2);
+        VERSION_0_2("36bac1b", FeatureLevel.LEVEL_2),
+        VERSION_0_3("c0bc2ce", FeatureLevel.LEVEL_3);
 
         private final String commit;
         private final int featureLevel;

@@ -22,6 +22,8 @@ public record FeatureLevel(@JsonValue int value) {
 
     public static final FeatureLevel LEVEL_3 = new FeatureLevel(3);
 
+    public static final FeatureLevel LEVEL_4 = new FeatureLevel(4);
+
     /** The highest level that this release supports. */
     public static final FeatureLevel LATEST = new FeatureLevel(Rpc.SUPPORTED_FEATURE_LEVEL);
 
