@@ -1,2 +1,2 @@
-/** Membership, failure detection and events. Services use this module through {@link io.sentinelsync.cluster.ClusterContext}. */
+/** Membership, failure detection, events, and calls between nodes. */
 package io.sentinelsync.cluster;

@@ -3,7 +3,6 @@ package io.sentinelsync.gateway;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.reflect.Reflection;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -13,10 +12,11 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.service.GatewayService;
 import io.sentinelsync.rpc.TlsFiles;
@@ -61,18 +61,8 @@ final class GatewayFixture implements AutoCloseable {
                         new TokenSettings(List.of(KEY.toJSONString()), List.of(), List.of(), false))
                 .withLimits(LimitOverrides.createLimits(limitOverrides));
         Liveness liveness = nodeId -> true;
-        Map<String, Object> resultsByMethod = Map.of(
-                "getNodeId",
-                new NodeId("node-1"),
-                "getMetadata",
-                cluster,
-                "getMeterRegistry",
-                registry,
-                "getLiveness",
-                liveness);
-        ClusterContext context = Reflection.newProxy(
-                ClusterContext.class, (proxy, method, arguments) -> resultsByMethod.get(method.getName()));
-        service = GatewayService.start(context, cluster, cluster, cluster, settings);
+        var client = new ClusterClient(new NodeId("node-1"), null, cluster, liveness);
+        service = GatewayService.start(client, registry, new TraceLog(), cluster, cluster, cluster, settings);
     }
 
     static String createAuthorization(String userId) throws JOSEException {

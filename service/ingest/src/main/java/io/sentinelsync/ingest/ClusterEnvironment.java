@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.RateLimiter;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,14 +35,22 @@ final class ClusterEnvironment implements IngestEnvironment {
 
     private record Spools(SpoolPlacement placement, List<NodeId> nodes) {}
 
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
+    private final BackgroundBudget backgroundBudget;
+    private final Consumer<Throwable> onFatalError;
     private final Executor executor;
     private final RateLimiter logLimiter = RateLimiter.create(0.2);
     private final AtomicLong nextId = new AtomicLong(new SecureRandom().nextLong(1, Long.MAX_VALUE / 2));
     private volatile @Nullable Spools spools;
 
-    ClusterEnvironment(ClusterContext cluster, Executor executor) {
+    ClusterEnvironment(
+            ClusterClient cluster,
+            BackgroundBudget backgroundBudget,
+            Consumer<Throwable> onFatalError,
+            Executor executor) {
         this.cluster = cluster;
+        this.backgroundBudget = backgroundBudget;
+        this.onFatalError = onFatalError;
         this.executor = executor;
     }
 
@@ -53,7 +62,7 @@ final class ClusterEnvironment implements IngestEnvironment {
     @Override
     public void scheduleTask(long delayNanos, Runnable task) {
         try {
-            cluster.getRpc().getEventLoops().schedule(task, delayNanos, NANOSECONDS);
+            cluster.rpc().getEventLoops().schedule(task, delayNanos, NANOSECONDS);
         } catch (RejectedExecutionException e) {
             // The node is stopping.
         }
@@ -66,7 +75,7 @@ final class ClusterEnvironment implements IngestEnvironment {
 
     @Override
     public List<NodeId> listSpools() {
-        SpoolPlacement placement = SpoolPlacement.readFrom(cluster.getMetadata().getSnapshot());
+        SpoolPlacement placement = SpoolPlacement.readFrom(cluster.metadata().getSnapshot());
         Spools cached = spools;
         if (cached == null || !cached.placement().equals(placement)) {
             Stream<NodeId> staying = placement.listTargetVoters().stream().map(Member::id);
@@ -80,16 +89,16 @@ final class ClusterEnvironment implements IngestEnvironment {
 
     @Override
     public <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        return cluster.getMetadata()
+        return cluster.metadata()
                 .getSnapshot()
                 .get(NodeRecord.TABLE.getKey(node))
-                .map(record -> cluster.getRpc().call(record.address(), method, request, timeout))
+                .map(record -> cluster.rpc().call(record.address(), method, request, timeout))
                 .orElseGet(() -> failedFuture(createNoSpoolError(node)));
     }
 
     @Override
     public boolean hasFeatureLevel3() {
-        return cluster.getMetadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3);
+        return cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3);
     }
 
     @Override
@@ -99,13 +108,13 @@ final class ClusterEnvironment implements IngestEnvironment {
 
     @Override
     public BackgroundBudget getBackgroundBudget() {
-        return cluster.getBackgroundBudget();
+        return backgroundBudget;
     }
 
     @Override
     public void reportDefect(Throwable failure) {
         if (failure instanceof Error) {
-            cluster.reportFatalError(failure);
+            onFatalError.accept(failure);
         } else if (logLimiter.tryAcquire()) {
             LOG.error("{}: A task of a spool or its cursor failed and is repeated.", CoreError.INTERNAL_ERROR, failure);
         }

@@ -8,13 +8,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.DiskBudget;
@@ -22,6 +25,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.CursorRouter;
@@ -58,6 +62,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +73,11 @@ public final class IngestService implements AutoCloseable {
 
     private record RunningSpool(Spool spool, SpoolNode node, SpoolMeters meters) {}
 
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
+    private final EventLog events;
+    private final MeterRegistry meters;
+    private final TraceLog trace;
+    private final Consumer<Throwable> onFatalError;
     private final Source source;
     private final SentinelClient sentinel;
     private final IngestSettings settings;
@@ -98,20 +107,29 @@ public final class IngestService implements AutoCloseable {
 
     /** The caller closes the arguments after this service. */
     public IngestService(
-            ClusterContext cluster,
+            ClusterClient cluster,
+            EventLog events,
+            MeterRegistry meters,
+            TraceLog trace,
+            BackgroundBudget backgroundBudget,
+            Consumer<Throwable> onFatalError,
             Source source,
             SentinelClient sentinel,
             IngestSettings settings,
             SpoolSettings spoolSettings) {
         this.cluster = cluster;
+        this.events = events;
+        this.meters = meters;
+        this.trace = trace;
+        this.onFatalError = onFatalError;
         this.source = source;
         this.sentinel = sentinel;
         this.settings = settings;
         this.spoolSettings = spoolSettings;
-        environment = new ClusterEnvironment(cluster, pool);
+        environment = new ClusterEnvironment(cluster, backgroundBudget, onFatalError, pool);
         directory = new SpoolDirectory(settings.directory());
-        SpoolMethods.registerHandlers(cluster.getRpc()::register, this::getSpoolNode);
-        subscription = cluster.getMetadata().subscribe(snapshot -> executor.execute(this::reconcileSpool));
+        SpoolMethods.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
+        subscription = cluster.metadata().subscribe(snapshot -> executor.execute(this::reconcileSpool));
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
     }
 
@@ -158,7 +176,7 @@ public final class IngestService implements AutoCloseable {
     private SpoolNode getSpoolNode() {
         RunningSpool current = running;
         if (current == null) {
-            throw ClusterEnvironment.createNoSpoolError(cluster.getNodeId());
+            throw ClusterEnvironment.createNoSpoolError(cluster.nodeId());
         }
         return current.node();
     }
@@ -166,11 +184,11 @@ public final class IngestService implements AutoCloseable {
     /** Only a spool of an unknown format stops the node. After a failure of the disk, the next period tries again. */
     private void reconcileSpool() {
         try {
-            MetadataSnapshot metadata = cluster.getMetadata().getSnapshot();
+            MetadataSnapshot metadata = cluster.metadata().getSnapshot();
             isSourceRefused = sentinel.findRefusal().isPresent();
             requestPlacement(metadata);
             SpoolPlacement placement = SpoolPlacement.readFrom(metadata);
-            if (placement.hasMember(cluster.getNodeId())) {
+            if (placement.hasMember(cluster.nodeId())) {
                 SpoolNode node = updateSpool(metadata);
                 reportEviction(node.getStatus());
                 leaveIfReplaced(node, placement);
@@ -180,7 +198,7 @@ public final class IngestService implements AutoCloseable {
             }
         } catch (RuntimeException e) {
             if (ServiceException.hasCode(e, CoreError.UNKNOWN_FORMAT_VERSION)) {
-                cluster.reportFatalError(e);
+                onFatalError.accept(e);
             } else {
                 environment.reportDefect(e);
             }
@@ -191,7 +209,7 @@ public final class IngestService implements AutoCloseable {
         if (metadata.isEnabled(FeatureLevel.LEVEL_2)
                 && metadata.get(SpoolPlacement.KEY).isEmpty()
                 && metadataCall.isDone()) {
-            metadataCall = cluster.getMetadata().update((latest, changes) -> {
+            metadataCall = cluster.metadata().update((latest, changes) -> {
                 if (latest.get(SpoolPlacement.KEY).isEmpty()) {
                     changes.put(SpoolPlacement.KEY, SpoolPlacement.EMPTY);
                 }
@@ -214,7 +232,7 @@ public final class IngestService implements AutoCloseable {
         if (current == null) {
             var spool = new Spool(directory, System.nanoTime());
             var node = new SpoolNode(
-                    cluster.getNodeId(),
+                    cluster.nodeId(),
                     spool,
                     streamFilters,
                     new ReaderSource(),
@@ -222,7 +240,7 @@ public final class IngestService implements AutoCloseable {
                     spoolSettings,
                     () -> computeMaxBytes(spool),
                     new SplittableRandom(new SecureRandom().nextLong()));
-            current = new RunningSpool(spool, node, new SpoolMeters(cluster.getMeterRegistry(), node::getStatus));
+            current = new RunningSpool(spool, node, new SpoolMeters(meters, node::getStatus));
             running = current;
         } else if (!streamFilters.equals(previous)) {
             current.node().setStreamFilters(streamFilters);
@@ -258,19 +276,19 @@ public final class IngestService implements AutoCloseable {
                         The spool of node %s has reached maxBytes=%d and has discarded events that the stream has yet to \
                         read. Unless another spool or the source still has them, the stream re-snapshots. Remedy: fix \
                         what holds the stream back, or raise ingest.disk_percent.\
-                        """.formatted(cluster.getNodeId(), status.maxBytes());
-                cluster.getEventLog().recordEvent(SpoolError.SPOOL_FULL, backlog.streamId(), message);
+                        """.formatted(cluster.nodeId(), status.maxBytes());
+                events.recordEvent(SpoolError.SPOOL_FULL, backlog.streamId(), message);
             }
         }
         reportedEvictedCounter = status.evictedCounter();
     }
 
     private void leaveIfReplaced(SpoolNode node, SpoolPlacement placement) {
-        NodeId self = cluster.getNodeId();
+        NodeId self = cluster.nodeId();
         if (placement.leavingMembers().contains(self)
                 && metadataCall.isDone()
                 && node.isReplacedBy(Lists.transform(placement.listTargetVoters(), Member::id))) {
-            metadataCall = cluster.getMetadata()
+            metadataCall = cluster.metadata()
                     .update((snapshot, changes) -> changes.put(
                             SpoolPlacement.KEY,
                             SpoolPlacement.readFrom(snapshot).dropLeavingMembers(self::equals)));
@@ -294,7 +312,7 @@ public final class IngestService implements AutoCloseable {
             if (refusal.isPresent()) {
                 return failedFuture(refusal.get());
             }
-            int readerIndex = environment.listSpools().indexOf(cluster.getNodeId());
+            int readerIndex = environment.listSpools().indexOf(cluster.nodeId());
             return CompletableFuture.supplyAsync(
                     () -> AsyncCursor.wrapCursor(
                             source.openSharedCursor(SourceReader.READER_ID, readerIndex, coverage, token),
@@ -309,7 +327,7 @@ public final class IngestService implements AutoCloseable {
                 if (event instanceof ChangeEvent.SentinelChange change
                         && SentinelDocument.parse(change.document()) instanceof SentinelDocument bump
                         && bump.counter() <= CheckpointIds.MAX_COUNTER) {
-                    cluster.getTraceLog().recordEvent(TracePoint.BUMP_READ, bump.getCheckpointId(), 0, nowNanos);
+                    trace.recordEvent(TracePoint.BUMP_READ, bump.getCheckpointId(), 0, nowNanos);
                 }
             }
         }

@@ -1,7 +1,10 @@
 package io.sentinelsync.server;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.node.ClusterNode;
@@ -19,9 +22,11 @@ import io.sentinelsync.control.status.StatusCollector;
 import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.gateway.service.GatewayService;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.replicator.service.HeadSampler;
+import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.replicator.service.ReplicatorService;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.Rpc;
@@ -88,60 +93,90 @@ public final class ServiceNode implements AutoCloseable {
         RocksResources rocks = addService(new RocksResources(config.cacheBytes()));
         Rpc rpc = addService(Rpc.start(config.rpc()));
         rpc.exportMeters(meters);
-        ClusterNode cluster = addService(ClusterNode.start(config.cluster(), rpc, meters, onFatalError));
+        ClusterNode member = addService(ClusterNode.start(config.cluster(), rpc, meters, onFatalError));
+        ClusterClient cluster = member.getClient();
+        Metadata metadata = cluster.metadata();
+        EventLog events = member.getEventLog();
+        TraceLog trace = member.getTraceLog();
         Future<?> compactionLimit = PeriodicTasks.scheduleTask(
                 rpc.getEventLoops(),
-                () -> rocks.limitCompactions(cluster.getDiskBudget().getSpareBytes()),
+                () -> rocks.limitCompactions(member.getDiskBudget().getSpareBytes()),
                 0,
                 200,
                 TimeUnit.MILLISECONDS);
         addService(() -> compactionLimit.cancel(false));
-        FeedClient feeds = addService(FeedClient.start(cluster));
+        FeedClient feeds = addService(FeedClient.start(cluster, member.getRaftHost(), meters, trace));
         SentinelService sentinel = addService(SentinelService.start(
                 cluster,
+                events,
+                meters,
+                trace,
                 unguardedSource,
                 SourceAddress.fromSettings(config.source()),
                 new EmptySourceCheck(cluster, unguardedSource),
                 config.sentinel()));
         Source source = sentinel.guardSource(unguardedSource);
         if (config.cluster().roles().contains(Role.STORAGE)) {
-            addService(StorageService.start(cluster, feeds, rocks, config.storage()));
+            addService(StorageService.start(
+                    cluster,
+                    events,
+                    meters,
+                    member.getDiskBudget(),
+                    member.getBackgroundBudget(),
+                    member::reportFatalError,
+                    feeds,
+                    rocks,
+                    config.storage()));
         }
         if (config.cluster().roles().contains(Role.REPLICATOR)) {
             IngestService ingest = addService(new IngestService(
                     cluster,
+                    events,
+                    meters,
+                    trace,
+                    member.getBackgroundBudget(),
+                    member::reportFatalError,
                     source,
                     sentinel,
                     config.ingest(),
                     config.replicator().getSpoolSettings()));
             addService(ReplicatorService.start(
                     cluster,
+                    member.getRaftHost(),
+                    events,
+                    meters,
+                    trace,
+                    member.getDiskBudget(),
+                    member.getBackgroundBudget(),
+                    member::reportFatalError,
                     source,
                     ingest,
                     sentinel,
-                    addService(FeedServer.start(cluster)),
+                    addService(FeedServer.start(cluster, meters)),
                     rocks,
                     config.replicator()));
         }
-        addService(new HeadSampler(cluster, source));
-        addService(PartitionController.start(cluster, feeds, config.storage()));
+        addService(new HeadSampler(metadata, source));
+        addService(PartitionController.start(cluster, events, meters, feeds, config.storage()));
         var buckets = new StorageClient(cluster);
         addService(new MigrationController(
                 cluster,
+                events,
                 feeds,
                 new StreamComparison(cluster, feeds, buckets, config.source().database())));
         GatewayService gateway = config.gateway() == null
                 ? null
-                : addService(GatewayService.start(cluster, feeds, buckets, sentinel, config.gateway()));
+                : addService(GatewayService.start(cluster, meters, trace, feeds, buckets, sentinel, config.gateway()));
         var userSampler = new UserSampler(cluster);
         userSampler.registerGateway(gateway);
-        NodeReporter reporter = addService(new NodeReporter(cluster, config.createProfile(), gateway, sentinel));
+        NodeReporter reporter = addService(
+                new NodeReporter(cluster, member.getRaftHost(), meters, config.createProfile(), gateway, sentinel));
         addService(() -> CompletableFuture.allOf(
-                        cluster.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
+                        member.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
                 .join());
 
-        addService(cluster.getMetadata().subscribe(metadata -> {
-            if (metadata.get(NodeRecord.TABLE.getKey(cluster.getNodeId())).isEmpty()) {
+        addService(metadata.subscribe(snapshot -> {
+            if (snapshot.get(NodeRecord.TABLE.getKey(cluster.nodeId())).isEmpty()) {
                 onFatalError.accept(
                         new ServiceException(ClusterError.NODE_REMOVED, "It was removed from the cluster."));
             }
@@ -149,12 +184,12 @@ public final class ServiceNode implements AutoCloseable {
 
         var storage = new StorageAdmin(cluster, feeds, config.storage());
         var status = new StatusCollector(cluster, storage, unguardedSource, config.sourceRetention());
-        addService(new HealthMonitor(cluster, status));
-        routes.addStatusRoutes(cluster, status, sentinel);
+        addService(new HealthMonitor(cluster, events, meters, status));
+        routes.addStatusRoutes(metadata, status, sentinel);
         routes.addRuleSetRoutes(
                 new RuleSets(
-                        cluster.getMetadata(),
-                        cluster.getEventLog(),
+                        metadata,
+                        events,
                         userSampler::sampleUsers,
                         new SourceDeploymentPlanner(
                                 cluster,
@@ -166,19 +201,20 @@ public final class ServiceNode implements AutoCloseable {
                         config.source().database()),
                 status,
                 sentinel);
-        routes.addStreamRoutes(cluster, storage);
+        routes.addStreamRoutes(metadata, new ReplicatorClient(cluster), storage);
         routes.addVerificationRoutes(
-                cluster,
+                metadata,
                 addService(new VerificationService(
                         cluster,
+                        events,
                         feeds,
                         source,
                         config.source().database(),
                         rocks,
                         config.cluster().dataDirectory().resolve("verify"))));
-        routes.addClusterRoutes(cluster, sentinel);
+        routes.addClusterRoutes(metadata, events, sentinel);
         routes.addProbeRoutes(reporter);
-        var stallSampler = new StallSampler(cluster.getTraceLog());
+        var stallSampler = new StallSampler(trace);
         router.addRoute(
                 "GET /admin/trace", request -> stallSampler.readTrace(Long.parseLong(request.getParameter("from"))));
         router.markComplete();

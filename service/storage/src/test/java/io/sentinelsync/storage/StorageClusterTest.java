@@ -271,7 +271,7 @@ class StorageClusterTest {
                 new ReadPoint(StorageTestCluster.STREAM_ID, 1L << 40, 1),
                 new ReadPoint(StorageTestCluster.STREAM_ID, 1, 1L << 60))) {
             assertThatThrownBy(() -> cluster.coordinator
-                            .getRpc()
+                            .rpc()
                             .call(
                                     cluster.getRpc("n1").getAddress(),
                                     StorageMethods.READ_SUMMARIES,
@@ -323,7 +323,7 @@ class StorageClusterTest {
                 syncClient(
                         new ModelClient(bucket),
                         (point, range) -> NodeCalls.callNode(
-                                        cluster.coordinator.getRpc(),
+                                        cluster.coordinator.rpc(),
                                         metadata,
                                         owner,
                                         StorageMethods.READ_PAGES,

@@ -1,16 +1,20 @@
 package io.sentinelsync.storage;
 
-import io.sentinelsync.cluster.ClusterContext;
-import io.sentinelsync.cluster.FakeClusterContext;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.storage.service.PartitionController;
 import io.sentinelsync.storage.service.StorageAdmin;
 import io.sentinelsync.storage.service.StorageClient;
@@ -34,18 +38,20 @@ final class StorageTestCluster implements AutoCloseable {
     final FakeMetadata metadata = new FakeMetadata();
     final AtomicLong purgedIndex = new AtomicLong();
     final List<String> eventCodes = new CopyOnWriteArrayList<>();
+
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     final FakeFeeds feeds = new FakeFeeds(model, purgedIndex);
 
     /** Has no storage role, and runs the controller and the clients. */
-    final ClusterContext coordinator = createContext("coordinator", true);
+    final ClusterClient coordinator = createClient("coordinator");
 
     final StorageClient client = new StorageClient(coordinator);
     final StorageAdmin admin;
     long copyBytesPerSecond = 50_000_000;
 
-    private record Node(ClusterContext context, StorageService service, FakeFeeds feeds) {}
+    private record Node(ClusterClient cluster, StorageService service, FakeFeeds feeds) {}
 
+    private final EventLog events = (code, streamId, message) -> eventCodes.add(code.name());
     private final Path directory;
     private final RocksResources resources = new RocksResources(128 << 20);
     private final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
@@ -55,7 +61,8 @@ final class StorageTestCluster implements AutoCloseable {
         this.directory = directory;
         metadata.update((snapshot, changes) -> changes.put(
                 StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
-        controller = PartitionController.start(coordinator, feeds, createSettings("coordinator"));
+        controller = PartitionController.start(
+                coordinator, events, new SimpleMeterRegistry(), feeds, createSettings("coordinator"));
         admin = new StorageAdmin(coordinator, feeds, createSettings("coordinator"));
     }
 
@@ -66,20 +73,31 @@ final class StorageTestCluster implements AutoCloseable {
     }
 
     private void startNode(String name) {
-        ClusterContext context = createContext(name, false);
+        ClusterClient cluster = createClient(name);
         var nodeFeeds = new FakeFeeds(model, purgedIndex);
         nodes.put(
-                context.getNodeId(),
+                cluster.nodeId(),
                 new Node(
-                        context, StorageService.start(context, nodeFeeds, resources, createSettings(name)), nodeFeeds));
+                        cluster,
+                        StorageService.start(
+                                cluster,
+                                events,
+                                new SimpleMeterRegistry(),
+                                new DiskBudget(),
+                                new BackgroundBudget(Runtime.getRuntime().availableProcessors(), System.nanoTime()),
+                                fatalErrors::add,
+                                nodeFeeds,
+                                resources,
+                                createSettings(name)),
+                        nodeFeeds));
         NodeRecord record =
-                NodeRecord.createActive(context.getNodeId(), context.getRpc().getAddress(), "", Set.of(Role.STORAGE));
+                NodeRecord.createActive(cluster.nodeId(), cluster.rpc().getAddress(), "", Set.of(Role.STORAGE));
         metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(name), record));
     }
 
     void stopNode(String name) {
         Node node = nodes.remove(new NodeId(name));
-        node.context().getRpc().close();
+        node.cluster().rpc().close();
         node.service().close();
     }
 
@@ -94,7 +112,7 @@ final class StorageTestCluster implements AutoCloseable {
     }
 
     Rpc getRpc(String name) {
-        return nodes.get(new NodeId(name)).context().getRpc();
+        return nodes.get(new NodeId(name)).cluster().rpc();
     }
 
     Optional<ReplicaStatistics> findReplica(String name) {
@@ -119,7 +137,7 @@ final class StorageTestCluster implements AutoCloseable {
     public void close() {
         controller.close();
         nodes.keySet().forEach(nodeId -> stopNode(nodeId.value()));
-        coordinator.getRpc().close();
+        coordinator.rpc().close();
         resources.close();
     }
 
@@ -134,9 +152,8 @@ final class StorageTestCluster implements AutoCloseable {
                 Duration.ofSeconds(2));
     }
 
-    private ClusterContext createContext(String name, boolean isCoordinator) {
-        return new FakeClusterContext(
-                new NodeId(name), metadata, this::isRunning, isCoordinator, eventCodes::add, fatalErrors::add);
+    private ClusterClient createClient(String name) {
+        return new ClusterClient(new NodeId(name), Rpc.start(RpcSettings.forLoopback(0)), metadata, this::isRunning);
     }
 
     private boolean isRunning(NodeId nodeId) {

@@ -159,7 +159,7 @@ class StoredDirectoryTest {
                         rpc,
                         new SimpleMeterRegistry(),
                         failure -> {})) {
-            action.accept(node.getMetadata());
+            action.accept(node.getClient().metadata());
         }
     }
 

@@ -33,4 +33,13 @@ public interface Metadata {
      * listeners of a node share one thread, so hand slow work to another executor.
      */
     Subscription subscribe(Consumer<MetadataSnapshot> listener);
+
+    /** Returns the random ID that the cluster drew when it was founded, or 0 until this node has joined. */
+    long getClusterId();
+
+    /**
+     * Returns whether this node leads the metadata group. Controllers act only there. Two nodes can briefly both return
+     * true, so controllers write through {@link #update}.
+     */
+    boolean isCoordinator();
 }

@@ -83,11 +83,12 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         followLeader();
     }
 
-    public boolean isLeader() {
+    @Override
+    public boolean isCoordinator() {
         return server.isLeader();
     }
 
-    /** Returns the cluster's random ID, or 0 until this node has joined. */
+    @Override
     public long getClusterId() {
         return copy.clusterId();
     }

@@ -2,7 +2,7 @@ package io.sentinelsync.cluster.node;
 
 import com.google.common.base.Throwables;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.Liveness;
@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A node's membership in the cluster. Close its services first, then this, then the {@link Rpc}. */
-public final class ClusterNode implements ClusterContext, AutoCloseable {
+public final class ClusterNode implements AutoCloseable {
     private static final long FOUNDER_WAIT_SECONDS = 5;
 
     private final ClusterSettings settings;
@@ -47,6 +47,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
     private final RaftHost raftHost;
     private final ReplicatedMetadata metadata;
     private final HeartbeatLiveness liveness;
+    private final ClusterClient client;
     private final MetadataEventLog eventLog;
     private final PlacementController placement;
     private final FeatureLevelController featureLevels;
@@ -76,8 +77,9 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
                 settings, rpc, metadata, new FoundingGuard(settings, rpc.getAddress(), metadata, fatalError::complete));
         advisor.liveness = liveness;
         eventLog = new MetadataEventLog(settings.nodeId(), metadata, meters);
-        placement = new PlacementController(this, liveness::getHealth, settings.settleTime());
-        featureLevels = new FeatureLevelController(this);
+        client = new ClusterClient(settings.nodeId(), rpc, metadata, liveness);
+        placement = new PlacementController(client, raftHost, eventLog, liveness::getHealth, settings.settleTime());
+        featureLevels = new FeatureLevelController(client, eventLog);
         budgetSampler = new BudgetSampler(backgroundBudget, raftHost, diskBudget, settings.dataDirectory());
     }
 
@@ -105,67 +107,32 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
         return raftHost.handOverLeadership();
     }
 
-    @Override
-    public NodeId getNodeId() {
-        return settings.nodeId();
+    public ClusterClient getClient() {
+        return client;
     }
 
-    @Override
-    public long getClusterId() {
-        return metadata.getClusterId();
-    }
-
-    @Override
-    public Rpc getRpc() {
-        return rpc;
-    }
-
-    @Override
-    public Metadata getMetadata() {
-        return metadata;
-    }
-
-    @Override
     public RaftHost getRaftHost() {
         return raftHost;
     }
 
-    @Override
-    public Liveness getLiveness() {
-        return liveness;
-    }
-
-    @Override
     public EventLog getEventLog() {
         return eventLog;
     }
 
-    @Override
+    /** Returns the budget of this node's background work. Its time is {@link System#nanoTime}. */
     public BackgroundBudget getBackgroundBudget() {
         return backgroundBudget;
     }
 
-    @Override
     public DiskBudget getDiskBudget() {
         return diskBudget;
     }
 
-    @Override
     public TraceLog getTraceLog() {
         return traceLog;
     }
 
-    @Override
-    public MeterRegistry getMeterRegistry() {
-        return meters;
-    }
-
-    @Override
-    public boolean isCoordinator() {
-        return metadata.isLeader();
-    }
-
-    @Override
+    /** Stops the process because it cannot continue safely. */
     public void reportFatalError(Throwable failure) {
         fatalError.complete(failure);
     }
@@ -233,7 +200,7 @@ public final class ClusterNode implements ClusterContext, AutoCloseable {
                 "sentinelsync.background.budget.bytes.per.second",
                 backgroundBudget,
                 BackgroundBudget::getBytesPerSecond);
-        meters.gauge("sentinelsync.cluster.coordinator", this, node -> node.isCoordinator() ? 1 : 0);
+        meters.gauge("sentinelsync.cluster.coordinator", metadata, source -> source.isCoordinator() ? 1 : 0);
         meters.gauge(
                 "sentinelsync.cluster.feature.level",
                 metadata,

@@ -2,7 +2,8 @@ package io.sentinelsync.cluster.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
@@ -19,18 +20,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class FeatureLevelController implements AutoCloseable {
     private static final long INTERVAL_MILLIS = 500;
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final EventLog events;
     private final ScheduledFuture<?> timer;
     private CompletableFuture<?> runningUpdate = completedFuture(null);
 
-    FeatureLevelController(ClusterContext context) {
-        this.context = context;
+    FeatureLevelController(ClusterClient cluster, EventLog events) {
+        this.cluster = cluster;
+        this.events = events;
         timer = PeriodicTasks.scheduleTask(
-                context.getRpc().getEventLoops(),
-                this::runStep,
-                INTERVAL_MILLIS,
-                INTERVAL_MILLIS,
-                TimeUnit.MILLISECONDS);
+                cluster.rpc().getEventLoops(), this::runStep, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Adds the due change, if there is one, to {@code changes}. Returns whether it raises the cluster's level. */
@@ -64,15 +63,15 @@ final class FeatureLevelController implements AutoCloseable {
     private void runStep() {
         var preview = new MetadataChanges();
         planStep(
-                context.getNodeId(),
-                context.isCoordinator(),
-                context.getMetadata().getSnapshot(),
+                cluster.nodeId(),
+                cluster.metadata().isCoordinator(),
+                cluster.metadata().getSnapshot(),
                 preview);
         if (!preview.isEmpty() && runningUpdate.isDone()) {
             var raisesLevel = new AtomicBoolean();
-            runningUpdate = context.getMetadata()
-                    .update((snapshot, changes) ->
-                            raisesLevel.set(planStep(context.getNodeId(), context.isCoordinator(), snapshot, changes)))
+            runningUpdate = cluster.metadata()
+                    .update((snapshot, changes) -> raisesLevel.set(
+                            planStep(cluster.nodeId(), cluster.metadata().isCoordinator(), snapshot, changes)))
                     .thenAccept(snapshot -> {
                         if (raisesLevel.get()) {
                             recordRaise(snapshot.getFeatureLevel());
@@ -82,11 +81,10 @@ final class FeatureLevelController implements AutoCloseable {
     }
 
     private void recordRaise(FeatureLevel level) {
-        context.getEventLog()
-                .recordEvent(
-                        ClusterError.FEATURE_LEVEL_RAISED,
-                        null,
-                        "Every node supports featureLevel=%s, which is now in use. Earlier releases can no longer join."
-                                .formatted(level));
+        events.recordEvent(
+                ClusterError.FEATURE_LEVEL_RAISED,
+                null,
+                "Every node supports featureLevel=%s, which is now in use. Earlier releases can no longer join."
+                        .formatted(level));
     }
 }

@@ -111,7 +111,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         tickCount++;
         List<NodeRecord> nodes = metadata.getSnapshot().list(NodeRecord.TABLE);
         peers.keySet().retainAll(Set.copyOf(Lists.transform(nodes, NodeRecord::id)));
-        var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString(), metadata.isLeader());
+        var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString(), metadata.isCoordinator());
         callNodes(
                 nodes.stream().filter(NodeRecord::holdsData).toList(),
                 settings.roles().equals(Set.of(Role.GATEWAY))

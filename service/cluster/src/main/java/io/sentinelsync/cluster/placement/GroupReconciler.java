@@ -4,7 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataKey;
@@ -15,6 +16,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.raft.ReplicatedLog;
 import java.time.Duration;
 import java.util.Comparator;
@@ -35,15 +37,24 @@ final class GroupReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(GroupReconciler.class);
     private static final CompletableFuture<?> NOTHING = completedFuture(null);
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final RaftHost raftHost;
+    private final EventLog events;
     private final Function<NodeId, NodeHealth> health;
     private final Map<Long, CompletableFuture<?>> runningSteps = new HashMap<>();
 
     /** The groups that this node has recently moved to their preferred leader; it waits before it does so again. */
     private final Cache<Long, Boolean> recentTransfers;
 
-    GroupReconciler(ClusterContext context, Function<NodeId, NodeHealth> health, Duration settleTime) {
-        this.context = context;
+    GroupReconciler(
+            ClusterClient cluster,
+            RaftHost raftHost,
+            EventLog events,
+            Function<NodeId, NodeHealth> health,
+            Duration settleTime) {
+        this.cluster = cluster;
+        this.raftHost = raftHost;
+        this.events = events;
         this.health = health;
         recentTransfers = CacheBuilder.newBuilder()
                 .expireAfterWrite(settleTime.multipliedBy(2))
@@ -68,8 +79,7 @@ final class GroupReconciler {
 
     private void startStep(long groupId, Function<ReplicatedLog, CompletableFuture<?>> step) {
         if (!runningSteps.containsKey(groupId)) {
-            context.getRaftHost()
-                    .findLog(groupId)
+            raftHost.findLog(groupId)
                     .ifPresent(log -> runningSteps.put(groupId, step.apply(log).whenComplete((result, failure) -> {
                         if (failure != null) {
                             LOG.info(
@@ -85,11 +95,10 @@ final class GroupReconciler {
         MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(placement.streamId());
         if (log.isLost() && !placement.logLost()) {
             return replaceRecord(key, placement, placement.withLogLost())
-                    .thenRun(() -> context.getEventLog()
-                            .recordEvent(
-                                    ClusterError.STREAM_LOG_LOST,
-                                    placement.streamId(),
-                                    "Every member has lost the stream's log, so the stream must be rebuilt."));
+                    .thenRun(() -> events.recordEvent(
+                            ClusterError.STREAM_LOG_LOST,
+                            placement.streamId(),
+                            "Every member has lost the stream's log, so the stream must be rebuilt."));
         }
         Optional<CompletableFuture<?>> voterChange =
                 reconcileVoters(log, key, placement, placement.withTargetVotersOnly());
@@ -112,8 +121,8 @@ final class GroupReconciler {
         }
         List<Member> voters = log.getMembers();
         List<Member> target = placement.listTargetVoters();
-        boolean isLeaving = !settled.hasMember(context.getNodeId());
-        if (isLeaving || !acceptsPlacement(context.getNodeId())) {
+        boolean isLeaving = !settled.hasMember(cluster.nodeId());
+        if (isLeaving || !acceptsPlacement(cluster.nodeId())) {
             Optional<NodeId> successor = target.stream()
                     .map(Member::id)
                     .filter(id -> log.isFollowerStable(id) && (isLeaving || acceptsPlacement(id)))
@@ -145,14 +154,14 @@ final class GroupReconciler {
 
     private <P, R> CompletableFuture<R> runIfCurrent(
             MetadataKey<P> key, P placement, Supplier<CompletableFuture<R>> step) {
-        return context.getMetadata()
+        return cluster.metadata()
                 .readLatest()
                 .thenCompose(
                         latest -> latest.get(key).equals(Optional.of(placement)) ? step.get() : completedFuture(null));
     }
 
     private <P> CompletableFuture<MetadataSnapshot> replaceRecord(MetadataKey<P> key, P expected, P replacement) {
-        return context.getMetadata().update((snapshot, changes) -> {
+        return cluster.metadata().update((snapshot, changes) -> {
             if (snapshot.get(key).equals(Optional.of(expected))) {
                 changes.put(key, replacement);
             }
@@ -160,7 +169,7 @@ final class GroupReconciler {
     }
 
     private boolean acceptsPlacement(NodeId nodeId) {
-        return context.getMetadata()
+        return cluster.metadata()
                 .getSnapshot()
                 .get(NodeRecord.TABLE.getKey(nodeId))
                 .filter(NodeRecord::acceptsPlacement)

@@ -3,13 +3,15 @@ package io.sentinelsync.cluster.placement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.raft.RaftHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +29,8 @@ public final class PlacementController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
     private static final long INTERVAL_MILLIS = 250;
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final EventLog events;
     private final Function<NodeId, NodeHealth> health;
     private final GroupReconciler reconciler;
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
@@ -35,11 +38,17 @@ public final class PlacementController implements AutoCloseable {
     private final Metadata.Subscription subscription;
     private CompletableFuture<?> runningUpdate = completedFuture(null);
 
-    public PlacementController(ClusterContext context, Function<NodeId, NodeHealth> health, Duration settleTime) {
-        this.context = context;
+    public PlacementController(
+            ClusterClient cluster,
+            RaftHost raftHost,
+            EventLog events,
+            Function<NodeId, NodeHealth> health,
+            Duration settleTime) {
+        this.cluster = cluster;
+        this.events = events;
         this.health = health;
-        reconciler = new GroupReconciler(context, health, settleTime);
-        subscription = context.getMetadata().subscribe(snapshot -> executor.execute(this::runStep));
+        reconciler = new GroupReconciler(cluster, raftHost, events, health, settleTime);
+        subscription = cluster.metadata().subscribe(snapshot -> executor.execute(this::runStep));
         PeriodicTasks.scheduleTask(executor, this::runStep, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -51,9 +60,9 @@ public final class PlacementController implements AutoCloseable {
 
     private void runStep() {
         try {
-            MetadataSnapshot snapshot = context.getMetadata().getSnapshot();
+            MetadataSnapshot snapshot = cluster.metadata().getSnapshot();
             reconciler.reconcileGroups(snapshot);
-            if (context.isCoordinator() && runningUpdate.isDone()) {
+            if (cluster.metadata().isCoordinator() && runningUpdate.isDone()) {
                 var preview = new MetadataChanges();
                 PlacementPlanner.planStep(snapshot, health, preview);
                 if (!preview.isEmpty()) {
@@ -66,16 +75,16 @@ public final class PlacementController implements AutoCloseable {
     }
 
     private CompletableFuture<?> commitPlan() {
-        List<PlacementPlanner.Event> events = new ArrayList<>();
-        return context.getMetadata()
+        List<PlacementPlanner.Event> planned = new ArrayList<>();
+        return cluster.metadata()
                 .update((snapshot, changes) -> {
-                    events.clear();
+                    planned.clear();
                     // A deposed coordinator's view of the nodes' health may come from its own isolation.
-                    if (context.isCoordinator()) {
-                        events.addAll(PlacementPlanner.planStep(snapshot, health, changes));
+                    if (cluster.metadata().isCoordinator()) {
+                        planned.addAll(PlacementPlanner.planStep(snapshot, health, changes));
                     }
                 })
-                .thenRun(() -> events.forEach(
-                        event -> context.getEventLog().recordEvent(event.code(), event.streamId(), event.message())));
+                .thenRun(() ->
+                        planned.forEach(event -> events.recordEvent(event.code(), event.streamId(), event.message())));
     }
 }

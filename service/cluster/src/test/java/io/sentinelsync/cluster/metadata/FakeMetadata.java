@@ -51,4 +51,14 @@ public final class FakeMetadata implements Metadata {
         listener.accept(latest);
         return () -> listeners.remove(listener);
     }
+
+    @Override
+    public long getClusterId() {
+        return 1;
+    }
+
+    @Override
+    public boolean isCoordinator() {
+        return true;
+    }
 }

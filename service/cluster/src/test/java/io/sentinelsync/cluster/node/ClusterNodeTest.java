@@ -54,15 +54,19 @@ class ClusterNodeTest {
             cluster.stopNodes(coordinator);
             updates.forEach(CompletableFuture::join);
             ClusterNode runningNode = cluster.listNodes().get(0);
-            assertThat(runningNode.getMetadata().readLatest().join().get(COUNTER))
+            assertThat(runningNode.getClient().metadata().readLatest().join().get(COUNTER))
                     .contains(61);
             var stoppedId = new NodeId("n" + coordinator);
-            await().until(() -> !runningNode.getLiveness().isAlive(stoppedId));
+            await().until(() -> !runningNode.getClient().liveness().isAlive(stoppedId));
 
             cluster.startNodes(coordinator);
-            assertThat(cluster.getNode(coordinator).getMetadata().getSnapshot().get(COUNTER))
+            assertThat(cluster.getNode(coordinator)
+                            .getClient()
+                            .metadata()
+                            .getSnapshot()
+                            .get(COUNTER))
                     .contains(61);
-            await().until(() -> runningNode.getLiveness().isAlive(stoppedId));
+            await().until(() -> runningNode.getClient().liveness().isAlive(stoppedId));
         }
     }
 
@@ -72,7 +76,8 @@ class ClusterNodeTest {
             int gateway = cluster.addNode("edge", Set.of(Role.GATEWAY));
             var notifiedValue = new AtomicInteger();
             cluster.getNode(gateway)
-                    .getMetadata()
+                    .getClient()
+                    .metadata()
                     .subscribe(snapshot -> snapshot.get(COUNTER).ifPresent(notifiedValue::set));
             incrementCounter(cluster.getNode(0)).join();
             await().until(() -> notifiedValue.get() == 1);
@@ -204,7 +209,7 @@ class ClusterNodeTest {
     @Test
     void refusesRemovalOfLastOrUnknownNode() {
         try (var cluster = TestCluster.start(directory, 1)) {
-            Metadata metadata = cluster.getNode(0).getMetadata();
+            Metadata metadata = cluster.getNode(0).getClient().metadata();
             assertThatThrownBy(() -> Membership.setLifecycle(metadata, new NodeId("n0"), NodeLifecycle.REMOVING)
                             .join())
                     .hasMessageContaining("last node");
@@ -242,7 +247,8 @@ class ClusterNodeTest {
     }
 
     private static CompletableFuture<Integer> incrementCounter(ClusterNode node) {
-        return node.getMetadata()
+        return node.getClient()
+                .metadata()
                 .update((snapshot, changes) ->
                         changes.put(COUNTER, snapshot.get(COUNTER).orElse(0) + 1))
                 .thenApply(snapshot -> snapshot.get(COUNTER).orElseThrow());
@@ -252,7 +258,7 @@ class ClusterNodeTest {
     private static void awaitCounter(TestCluster cluster, int expected) {
         await().atMost(TestCluster.TIMEOUT)
                 .untilAsserted(() -> assertThat(cluster.listNodes()).allSatisfy(node -> {
-                    MetadataSnapshot snapshot = node.getMetadata().getSnapshot();
+                    MetadataSnapshot snapshot = node.getClient().metadata().getSnapshot();
                     assertThat(snapshot.get(COUNTER)).contains(expected);
                     node.getRaftHost()
                             .findLog(MetadataPlacement.GROUP_ID)
@@ -262,6 +268,7 @@ class ClusterNodeTest {
     }
 
     private static List<String> listMessages(ClusterNode node) {
-        return Lists.transform(node.getMetadata().getSnapshot().list(ClusterEvent.TABLE), ClusterEvent::message);
+        return Lists.transform(
+                node.getClient().metadata().getSnapshot().list(ClusterEvent.TABLE), ClusterEvent::message);
     }
 }

@@ -66,7 +66,7 @@ class FeatureLevelTest {
         var rawKey = new MetadataKey<>("sample", JsonNode.class);
         var key = new MetadataKey<>("sample", Sample.class);
         try (TestCluster cluster = TestCluster.start(directory, 1)) {
-            Metadata metadata = cluster.getNode(0).getMetadata();
+            Metadata metadata = cluster.getNode(0).getClient().metadata();
             assertThat(metadata.getSnapshot().getFeatureLevel()).isEqualTo(FeatureLevel.LATEST);
             metadata.update((snapshot, changes) -> changes.put(rawKey, parseJson("""
                     {"count": 1, "added": [1], "nested": {"id": 1, "added": 2},
@@ -90,7 +90,8 @@ class FeatureLevelTest {
         try (TestCluster cluster = TestCluster.start(directory, 1)) {
             // Local calls are not encoded, so a single node stores the level as a later release would.
             cluster.getNode(0)
-                    .getMetadata()
+                    .getClient()
+                    .metadata()
                     .update((snapshot, changes) -> changes.put(FeatureLevel.KEY, NEXT_LEVEL))
                     .join();
             await().atMost(TestCluster.TIMEOUT)
@@ -106,12 +107,18 @@ class FeatureLevelTest {
     void refusesToJoinClusterAtLevelOfLaterRelease() {
         try (TestCluster cluster = TestCluster.start(directory, 1)) {
             cluster.getNode(0)
-                    .getMetadata()
+                    .getClient()
+                    .metadata()
                     .update((snapshot, changes) -> changes.put(FeatureLevel.KEY, NEXT_LEVEL))
                     .join();
 
             assertThatThrownBy(cluster::addNode).matches(FeatureLevelTest::isRefusal);
-            assertThat(cluster.getNode(0).getMetadata().readLatest().join().list(NodeRecord.TABLE))
+            assertThat(cluster.getNode(0)
+                            .getClient()
+                            .metadata()
+                            .readLatest()
+                            .join()
+                            .list(NodeRecord.TABLE))
                     .hasSize(1);
         }
     }

@@ -96,7 +96,7 @@ public final class TestCluster implements AutoCloseable {
     public void stopNodes(int... indexes) {
         List<ClusterNode> stopped =
                 Arrays.stream(indexes).mapToObj(nodes::remove).toList();
-        stopped.forEach(node -> node.getRpc().close());
+        stopped.forEach(node -> node.getClient().rpc().close());
         stopped.forEach(ClusterNode::close);
     }
 
@@ -123,7 +123,8 @@ public final class TestCluster implements AutoCloseable {
         return await().atMost(TIMEOUT)
                 .until(
                         () -> nodes.entrySet().stream()
-                                .filter(node -> node.getValue().isCoordinator())
+                                .filter(node ->
+                                        node.getValue().getClient().metadata().isCoordinator())
                                 .findAny(),
                         Optional::isPresent)
                 .orElseThrow()

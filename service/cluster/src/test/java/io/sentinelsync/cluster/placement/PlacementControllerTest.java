@@ -60,7 +60,7 @@ class PlacementControllerTest {
                                     == 1));
 
             followPlacements(cluster, cluster.addNode());
-            Metadata metadata = cluster.getNode(3).getMetadata();
+            Metadata metadata = cluster.getNode(3).getClient().metadata();
             MetadataKey<NodeRecord> founderKey = NodeRecord.TABLE.getKey("n0");
             Membership.setLifecycle(metadata, new NodeId("n0"), NodeLifecycle.REMOVING)
                     .join();
@@ -85,8 +85,11 @@ class PlacementControllerTest {
             cluster.stopNodes(0);
             followPlacements(cluster, cluster.addNode());
             awaitMembers(cluster, 1, 2, 3);
-            await().untilAsserted(() -> assertThat(
-                            cluster.getNode(3).getMetadata().getSnapshot().list(ClusterEvent.TABLE))
+            await().untilAsserted(() -> assertThat(cluster.getNode(3)
+                            .getClient()
+                            .metadata()
+                            .getSnapshot()
+                            .list(ClusterEvent.TABLE))
                     .map(ClusterEvent::code)
                     .contains("NODE_FAILED"));
         }
@@ -103,7 +106,8 @@ class PlacementControllerTest {
             followPlacements(cluster, 0);
             await().atMost(TestCluster.TIMEOUT)
                     .untilAsserted(() -> assertThat(cluster.getNode(0)
-                                    .getMetadata()
+                                    .getClient()
+                                    .metadata()
                                     .getSnapshot()
                                     .list(StreamPlacement.TABLE))
                             .map(StreamPlacement::logLost)
@@ -115,7 +119,8 @@ class PlacementControllerTest {
     private void createStreams(TestCluster cluster) {
         IntStream.range(0, cluster.listNodes().size()).forEach(index -> followPlacements(cluster, index));
         cluster.getNode(0)
-                .getMetadata()
+                .getClient()
+                .metadata()
                 .update((snapshot, changes) -> STREAM_IDS.forEach(
                         id -> changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "rules", 1, "", false))))
                 .join();
@@ -135,16 +140,19 @@ class PlacementControllerTest {
     /** Opens and deletes logs as a replicator does. */
     private void followPlacements(TestCluster cluster, int index) {
         ClusterNode node = cluster.getNode(index);
-        node.getMetadata().subscribe(snapshot -> {
+        node.getClient().metadata().subscribe(snapshot -> {
             for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
                 long groupId = placement.streamId().value();
-                if (!placement.hasMember(node.getNodeId())) {
+                if (!placement.hasMember(node.getClient().nodeId())) {
                     node.getRaftHost().deleteLog(groupId);
                 } else if (node.getRaftHost().findLog(groupId).isEmpty()) {
                     try {
                         var state = new ListStateMachine(
                                 cluster.getDataDirectory(index).resolve("state-" + groupId));
-                        states.put(placement.openLog(node.getRaftHost(), node.getNodeId(), state), state);
+                        states.put(
+                                placement.openLog(
+                                        node.getRaftHost(), node.getClient().nodeId(), state),
+                                state);
                     } catch (IOException e) {
                         node.reportFatalError(e);
                     }
@@ -158,12 +166,13 @@ class PlacementControllerTest {
                 Arrays.stream(indexes).mapToObj(cluster::getNode).toList();
         await().atMost(TestCluster.TIMEOUT)
                 .untilAsserted(() -> assertThat(nodes).allSatisfy(node -> {
-                    assertThat(node.getMetadata().getSnapshot().list(StreamPlacement.TABLE))
+                    assertThat(node.getClient().metadata().getSnapshot().list(StreamPlacement.TABLE))
                             .allMatch(placement -> placement.equals(placement.withTargetVotersOnly()));
                     assertThat(listLogs(node)).hasSameSizeAs(STREAM_IDS).allSatisfy(log -> {
                         assertThat(log.getMembers())
                                 .map(Member::id)
-                                .isEqualTo(Lists.transform(nodes, ClusterNode::getNodeId));
+                                .isEqualTo(Lists.transform(
+                                        nodes, member -> member.getClient().nodeId()));
                         assertThat(states.get(log).getHashes()).contains(ENTRY.computeHash());
                     });
                 }));

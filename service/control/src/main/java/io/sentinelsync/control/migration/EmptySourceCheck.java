@@ -1,6 +1,6 @@
 package io.sentinelsync.control.migration;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.replicator.service.ReplicatorClient;
@@ -12,18 +12,18 @@ import java.util.Optional;
 
 /** Compares what each stream has replicated with what its collections hold now. */
 public final class EmptySourceCheck implements DataLossCheck {
-    private final ClusterContext context;
+    private final ClusterClient cluster;
     private final Source source;
 
-    public EmptySourceCheck(ClusterContext context, Source source) {
-        this.context = context;
+    public EmptySourceCheck(ClusterClient cluster, Source source) {
+        this.cluster = cluster;
         this.source = source;
     }
 
     /** A stream that cannot be compared, for example because it has no leader yet, fails the check unless another has its rows. */
     @Override
     public Optional<String> findDataLoss() {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         RuntimeException failure = null;
         boolean hasIntactStream = false;
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
@@ -49,7 +49,7 @@ public final class EmptySourceCheck implements DataLossCheck {
 
     /** One document can have rows in several tables, so only the largest table gives a lower bound. */
     private long countReplicatedDocuments(StreamRecord stream) {
-        return new ReplicatorClient(context)
+        return new ReplicatorClient(cluster)
                 .estimateRowCounts(stream.id()).join().values().stream()
                         .max(Long::compare)
                         .orElse(0L);

@@ -1,6 +1,7 @@
 package io.sentinelsync.control.migration;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -36,7 +37,8 @@ public final class MigrationController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MigrationController.class);
     private static final long TICK_MILLIS = 250;
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final EventLog events;
     private final Feeds feeds;
     private final StreamComparison comparison;
     private final SecureRandom random = new SecureRandom();
@@ -46,9 +48,10 @@ public final class MigrationController implements AutoCloseable {
     private final ExecutorService comparisonExecutor =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("deployment-check"));
 
-    public MigrationController(ClusterContext context, Feeds feeds, StreamComparison comparison) {
+    public MigrationController(ClusterClient cluster, EventLog events, Feeds feeds, StreamComparison comparison) {
         this.comparison = comparison;
-        this.context = context;
+        this.cluster = cluster;
+        this.events = events;
         this.feeds = feeds;
         PeriodicTasks.scheduleTask(executor, this::advanceRuleSets, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -60,8 +63,8 @@ public final class MigrationController implements AutoCloseable {
     }
 
     private void advanceRuleSets() {
-        List<RuleSetState> ruleSets = context.isCoordinator()
-                ? RuleSetState.listIn(context.getMetadata().getSnapshot())
+        List<RuleSetState> ruleSets = cluster.metadata().isCoordinator()
+                ? RuleSetState.listIn(cluster.metadata().getSnapshot())
                 : List.of();
         planners.keySet()
                 .retainAll(ruleSets.stream().map(RuleSetState::listStreams).toList());
@@ -104,7 +107,7 @@ public final class MigrationController implements AutoCloseable {
         if (next.equals(state)) {
             return;
         }
-        MetadataSnapshot result = context.getMetadata()
+        MetadataSnapshot result = cluster.metadata()
                 .update((snapshot, changes) -> {
                     if (RuleSetState.findIn(snapshot, state.getName()).equals(Optional.of(state))) {
                         next.writeTo(snapshot, changes);
@@ -122,33 +125,30 @@ public final class MigrationController implements AutoCloseable {
 
     private void recordEvents(RuleSetState previous, RuleSetState next, MetadataSnapshot result) {
         if (previous.candidate() == null && next.candidate() != null) {
-            context.getEventLog()
-                    .recordEvent(
-                            ServerError.STREAM_REBUILT,
-                            previous.active().id(),
-                            "Every copy of some data of ruleSet=%s is lost. Rebuilding it from the source as streamId=%s."
-                                    .formatted(
-                                            previous.getName(),
-                                            next.candidate().stream().id()));
+            events.recordEvent(
+                    ServerError.STREAM_REBUILT,
+                    previous.active().id(),
+                    "Every copy of some data of ruleSet=%s is lost. Rebuilding it from the source as streamId=%s."
+                            .formatted(
+                                    previous.getName(),
+                                    next.candidate().stream().id()));
         }
         String holdReason = next.getHoldReason();
         if (holdReason != null && previous.getHoldReason() == null) {
-            context.getEventLog()
-                    .recordEvent(
-                            ServerError.DEPLOYMENT_HELD, next.getLatestVersion().id(), holdReason);
+            events.recordEvent(
+                    ServerError.DEPLOYMENT_HELD, next.getLatestVersion().id(), holdReason);
         }
         previous.listStreams().stream()
                 .filter(stream ->
                         result.get(StreamRecord.TABLE.getKey(stream.id())).isEmpty())
-                .forEach(stream -> context.getEventLog()
-                        .recordEvent(
-                                ServerError.STREAM_RETIRED,
-                                stream.id(),
-                                "Retired version=%d of ruleSet=%s.".formatted(stream.version(), stream.ruleSet())));
+                .forEach(stream -> events.recordEvent(
+                        ServerError.STREAM_RETIRED,
+                        stream.id(),
+                        "Retired version=%d of ruleSet=%s.".formatted(stream.version(), stream.ruleSet())));
     }
 
     private StreamHealth observeStream(StreamRecord stream, boolean isMigrating) {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         StreamLoss loss = StreamLoss.readFrom(metadata, stream.id());
         boolean isLost = loss != StreamLoss.NONE;
         if (stream.sealRequested()) {
@@ -162,7 +162,7 @@ public final class MigrationController implements AutoCloseable {
     }
 
     private boolean isCurrent(StreamId streamId) {
-        StreamStatus status = new ReplicatorClient(context).getStatus(streamId).join();
+        StreamStatus status = new ReplicatorClient(cluster).getStatus(streamId).join();
         return status.state() == StreamState.STREAMING
                 && status.checkpointId() > 0
                 && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS;
@@ -170,10 +170,10 @@ public final class MigrationController implements AutoCloseable {
 
     /** Returns nothing below feature level 3, because a sentinel writer of an earlier release never passes a fence. */
     private OptionalLong fenceLostStream(StreamId streamId) {
-        if (!context.getMetadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3)) {
+        if (!cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3)) {
             return OptionalLong.empty();
         }
-        MetadataSnapshot fenced = context.getMetadata()
+        MetadataSnapshot fenced = cluster.metadata()
                 .update((snapshot, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes))
                 .join();
         return SentinelEpoch.readFrom(fenced).findMaxCheckpointId(streamId);

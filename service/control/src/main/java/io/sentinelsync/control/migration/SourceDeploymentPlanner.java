@@ -1,7 +1,7 @@
 package io.sentinelsync.control.migration;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.control.migration.DeploymentPlan.Estimate;
@@ -59,7 +59,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     /** The size of a collection, extrapolated from its first documents. */
     private record CollectionSize(long documentCount, long sourceBytes, long clientBytes) {}
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
     private final Source source;
     private final Feeds feeds;
     private final BucketReader storage;
@@ -68,13 +68,13 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
 
     /** {@code scanBytesPerSecond} is the operator's limit on scans, or 0 for none. */
     public SourceDeploymentPlanner(
-            ClusterContext context,
+            ClusterClient cluster,
             Source source,
             Feeds feeds,
             BucketReader storage,
             String database,
             long scanBytesPerSecond) {
-        this.context = context;
+        this.cluster = cluster;
         this.source = source;
         this.feeds = feeds;
         this.storage = storage;
@@ -122,7 +122,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     }
 
     private Decision planChangeOnce(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
-        var replicator = new ReplicatorClient(context);
+        var replicator = new ReplicatorClient(cluster);
         StreamStatus status = replicator.getStatus(active.id()).join();
         if (status.state() == StreamState.STALLED) {
             throw new ServiceException(ReplicatorError.STREAM_STALLED, "The stream is stalled. " + status.reason());
@@ -158,7 +158,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         List<String> holdReasons = acceptsRowLoss
                 ? List.of()
                 : preview.listHoldReasons(
-                        new UserSampler(context).sampleUsers(active.ruleSet()),
+                        new UserSampler(cluster).sampleUsers(active.ruleSet()),
                         new StoredBucketContents(storage, () -> ReadPoint.atCheckpoint(active.id(), head)),
                         () -> replicator.estimateRowCounts(active.id()).join());
         if (!isDryRun && holdReasons.isEmpty()) {

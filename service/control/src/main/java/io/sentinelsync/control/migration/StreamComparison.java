@@ -1,7 +1,7 @@
 package io.sentinelsync.control.migration;
 
 import com.google.common.base.Suppliers;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -20,13 +20,13 @@ public final class StreamComparison {
     /** A read at the newest checkpoint waits for storage to apply it, and one at an old checkpoint fails after compaction. */
     private static final Duration READ_POINT_LIFETIME = Duration.ofSeconds(2);
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
     private final Feeds feeds;
     private final BucketReader storage;
     private final String database;
 
-    public StreamComparison(ClusterContext context, Feeds feeds, BucketReader storage, String database) {
-        this.context = context;
+    public StreamComparison(ClusterClient cluster, Feeds feeds, BucketReader storage, String database) {
+        this.cluster = cluster;
         this.feeds = feeds;
         this.storage = storage;
         this.database = database;
@@ -34,7 +34,7 @@ public final class StreamComparison {
 
     /** Returns the reasons not to move users from {@code active} to {@code candidate}. */
     List<String> listHoldReasons(StreamRecord active, StreamRecord candidate) {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         StreamLoss loss = StreamLoss.readFrom(metadata, active.id());
         // Nodes of level 1 cannot count, and a stream without a log has no index and serves nobody.
         if (!metadata.isEnabled(FeatureLevel.LEVEL_2)
@@ -44,7 +44,7 @@ public final class StreamComparison {
         }
         SyncRules activeRules = active.compileRules(findPublishedRules(active), database);
         SyncRules candidateRules = candidate.compileRules(candidate.getLatestRules(), database);
-        var replicator = new ReplicatorClient(context);
+        var replicator = new ReplicatorClient(cluster);
         var activeCounts = replicator.estimateRowCounts(active.id());
         var candidateCounts = replicator.estimateRowCounts(candidate.id());
         List<String> reasons = RowLosses.describeLosses(
@@ -55,7 +55,7 @@ public final class StreamComparison {
             return reasons;
         }
         List<String> userReasons = UserLosses.describeLosses(
-                new UserSampler(context).sampleUsers(active.ruleSet()),
+                new UserSampler(cluster).sampleUsers(active.ruleSet()),
                 new UserLosses.Version(activeRules, openContents(active)),
                 new UserLosses.Version(candidateRules, openContents(candidate)));
         return Stream.concat(reasons.stream(), userReasons.stream()).toList();

@@ -1,7 +1,6 @@
 package io.sentinelsync.control.migration;
 
-import io.sentinelsync.cluster.Broadcast;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -34,15 +33,15 @@ public final class UserSampler {
     private static final RpcMethod<String, Sample> SAMPLE_USERS =
             new RpcMethod<>("migration.sampleUsers", Lane.BULK, Codec.ofJson(String.class), Codec.ofJson(Sample.class));
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
 
-    public UserSampler(ClusterContext context) {
-        this.context = context;
+    public UserSampler(ClusterClient cluster) {
+        this.cluster = cluster;
     }
 
     /** Serves this node's part of each sample. */
     public void registerGateway(@Nullable GatewayService gateway) {
-        context.getRpc()
+        cluster.rpc()
                 .register(
                         SAMPLE_USERS,
                         ruleSet -> gateway == null
@@ -52,12 +51,12 @@ public final class UserSampler {
 
     /** Blocks. Throws if the sample is empty and a live gateway did not answer, because that one can have users. */
     public List<RequestContext> sampleUsers(String ruleSet) {
-        List<NodeRecord> gateways = context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        List<NodeRecord> gateways = cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.GATEWAY)
                         && node.supportedFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)
-                        && context.getLiveness().isAlive(node.id()))
+                        && cluster.liveness().isAlive(node.id()))
                 .toList();
-        Map<NodeId, Sample> samples = Broadcast.callLiveNodes(context, gateways, SAMPLE_USERS, ruleSet, CALL_TIMEOUT)
+        Map<NodeId, Sample> samples = cluster.callLiveNodes(gateways, SAMPLE_USERS, ruleSet, CALL_TIMEOUT)
                 .join();
         List<RequestContext> users = new ArrayList<>();
         samples.values().forEach(sample -> users.addAll(sample.users()));

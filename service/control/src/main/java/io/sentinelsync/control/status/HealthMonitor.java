@@ -1,9 +1,11 @@
 package io.sentinelsync.control.status;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.PeriodicTasks;
@@ -22,21 +24,21 @@ import java.util.concurrent.TimeUnit;
 public final class HealthMonitor implements AutoCloseable {
     private static final int METRIC_PUBLISHER_COUNT = 3;
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
     private final StatusCollector collector;
     private final ConditionTracker tracker;
     private final MultiGauge gauge;
     private final ScheduledExecutorService executor =
             Executors.newScheduledThreadPool(2, new DefaultThreadFactory("health", true));
 
-    public HealthMonitor(ClusterContext context, StatusCollector collector) {
-        this.context = context;
+    public HealthMonitor(ClusterClient cluster, EventLog events, MeterRegistry meters, StatusCollector collector) {
+        this.cluster = cluster;
         this.collector = collector;
-        tracker = new ConditionTracker(context.getEventLog(), context.getLiveness());
+        tracker = new ConditionTracker(events, cluster.liveness());
         gauge = MultiGauge.builder("sentinelsync.server.condition")
                 .description(
                         "1 for each current condition of the status. Three nodes each report those of the whole cluster")
-                .register(context.getMeterRegistry());
+                .register(meters);
         for (Runnable task : List.<Runnable>of(this::evaluateConditions, collector::refreshLoadArchive)) {
             PeriodicTasks.scheduleTask(
                     executor, task, LoadSample.INTERVAL_SECONDS, LoadSample.INTERVAL_SECONDS, TimeUnit.SECONDS);
@@ -68,11 +70,11 @@ public final class HealthMonitor implements AutoCloseable {
     }
 
     private long countLowerLiveNodes() {
-        return context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        return cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
                 .filter(node -> !node.supportedFeatureLevel().equals(FeatureLevel.LEVEL_1))
                 .map(NodeRecord::id)
-                .filter(nodeId -> nodeId.compareTo(context.getNodeId()) < 0
-                        && context.getLiveness().isAlive(nodeId))
+                .filter(nodeId -> nodeId.compareTo(cluster.nodeId()) < 0
+                        && cluster.liveness().isAlive(nodeId))
                 .count();
     }
 }

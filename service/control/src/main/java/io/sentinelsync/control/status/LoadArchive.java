@@ -3,8 +3,7 @@ package io.sentinelsync.control.status;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sentinelsync.cluster.Broadcast;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -32,21 +31,21 @@ final class LoadArchive {
 
     private static final int REFRESH_SAMPLE_COUNT = 8;
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
 
     @GuardedBy("this")
     private final NavigableMap<Long, LoadSample> samplesByEndSecond = new TreeMap<>();
 
     private volatile boolean hasCopiedHistory;
 
-    LoadArchive(ClusterContext context) {
-        this.context = context;
-        context.getRpc().register(GET_ARCHIVE, count -> completedFuture(new LoadHistory(getLatestSamples(count))));
+    LoadArchive(ClusterClient cluster) {
+        this.cluster = cluster;
+        cluster.rpc().register(GET_ARCHIVE, count -> completedFuture(new LoadHistory(getLatestSamples(count))));
     }
 
     /** Must be called in every interval. Blocks. */
     void refreshArchive() {
-        if (isArchivist(context.getMetadata().getSnapshot(), context.getNodeId())) {
+        if (isArchivist(cluster.metadata().getSnapshot(), cluster.nodeId())) {
             List<LoadSample> samples = collectSamples(
                             hasCopiedHistory ? REFRESH_SAMPLE_COUNT : LoadSample.HISTORY_LENGTH)
                     .join();
@@ -58,7 +57,7 @@ final class LoadArchive {
 
     /** Returns at most {@code count} intervals, oldest first. */
     CompletableFuture<List<LoadSample>> collectSamples(int count) {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         List<NodeRecord> nodes = metadata.list(NodeRecord.TABLE);
         List<NodeRecord> archivists =
                 nodes.stream().filter(node -> isArchivist(metadata, node.id())).toList();
@@ -73,7 +72,7 @@ final class LoadArchive {
 
     private CompletableFuture<Stream<LoadSample>> fetchSamples(
             List<NodeRecord> nodes, RpcMethod<Integer, LoadHistory> method, int count) {
-        return Broadcast.callLiveNodes(context, nodes, method, count, StatusCollector.CALL_TIMEOUT)
+        return cluster.callLiveNodes(nodes, method, count, StatusCollector.CALL_TIMEOUT)
                 .thenApply(histories -> histories.values().stream().flatMap(history -> history.samples().stream()));
     }
 

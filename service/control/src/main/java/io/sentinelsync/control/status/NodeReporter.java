@@ -1,7 +1,8 @@
 package io.sentinelsync.control.status;
 
 import io.micrometer.core.instrument.Gauge;
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -12,6 +13,7 @@ import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.service.GatewayService;
+import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.Rpc;
@@ -41,20 +43,27 @@ public final class NodeReporter implements AutoCloseable {
     static final RpcMethod<String, UserInspection> INSPECT_USER = new RpcMethod<>(
             "status.inspectUser", Lane.CONTROL, Codec.ofJson(String.class), Codec.ofJson(UserInspection.class));
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final RaftHost raftHost;
     private final @Nullable GatewayService gateway;
     private final SentinelStatus sentinel;
     private final ScheduledFuture<?> timer;
     private volatile boolean hasCaughtUp;
 
     public NodeReporter(
-            ClusterContext context, NodeProfile profile, @Nullable GatewayService gateway, SentinelStatus sentinel) {
-        this.context = context;
+            ClusterClient cluster,
+            RaftHost raftHost,
+            MeterRegistry meters,
+            NodeProfile profile,
+            @Nullable GatewayService gateway,
+            SentinelStatus sentinel) {
+        this.cluster = cluster;
+        this.raftHost = raftHost;
         this.gateway = gateway;
         this.sentinel = sentinel;
-        Rpc rpc = context.getRpc();
+        Rpc rpc = cluster.rpc();
         rpc.register(GET_REPORT, unused -> CompletableFuture.supplyAsync(() -> createReport(profile)));
-        var load = new LoadRecorder(context.getMeterRegistry(), sentinel::getBumpCount);
+        var load = new LoadRecorder(meters, sentinel::getBumpCount);
         rpc.register(
                 GET_LOAD, count -> CompletableFuture.completedFuture(new LoadHistory(load.getLatestSamples(count))));
         rpc.register(
@@ -62,13 +71,11 @@ public final class NodeReporter implements AutoCloseable {
                 userId -> gateway != null
                         ? gateway.inspectUser(userId)
                         : CompletableFuture.completedFuture(
-                                UserInspection.withoutHistory(context.getNodeId(), List.of(), List.of())));
-        context.getMeterRegistry()
-                .gauge(
-                        "sentinelsync.server.streams",
-                        context.getMetadata(),
-                        metadata ->
-                                metadata.getSnapshot().list(StreamRecord.TABLE).size());
+                                UserInspection.withoutHistory(cluster.nodeId(), List.of(), List.of())));
+        meters.gauge(
+                "sentinelsync.server.streams",
+                cluster.metadata(),
+                metadata -> metadata.getSnapshot().list(StreamRecord.TABLE).size());
         profile.certificates()
                 .forEach(certificate -> Gauge.builder(
                                 "sentinelsync.server.certificate.expiry.timestamp",
@@ -76,7 +83,7 @@ public final class NodeReporter implements AutoCloseable {
                         .description("When a certificate that this node has loaded expires, in Unix time")
                         .baseUnit("seconds")
                         .tag("key", certificate.key())
-                        .register(context.getMeterRegistry()));
+                        .register(meters));
         long intervalMillis = LoadSample.INTERVAL_SECONDS * 1000L;
         timer = PeriodicTasks.scheduleAtFixedRate(
                 rpc.getEventLoops(),
@@ -110,7 +117,7 @@ public final class NodeReporter implements AutoCloseable {
         File dataDirectory = profile.dataDirectory().toFile();
         return new NodeReport(
                 isReady(),
-                context.isCoordinator(),
+                cluster.metadata().isCoordinator(),
                 ManagementFactory.getRuntimeMXBean().getUptime() / 1000,
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(),
                 dataDirectory.getUsableSpace(),
@@ -122,24 +129,23 @@ public final class NodeReporter implements AutoCloseable {
                 dataDirectory.getTotalSpace(),
                 profile.minFreeDiskPercent(),
                 profile.adminUrl(),
-                context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
                         .map(NodeRecord::id)
-                        .filter(nodeId -> !context.getLiveness().isAlive(nodeId))
+                        .filter(nodeId -> !cluster.liveness().isAlive(nodeId))
                         .toList(),
                 profile.certificates());
     }
 
     private int countRecoveringLogs() {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         Map<Long, GroupPlacement> placements = new HashMap<>();
         metadata.get(MetadataPlacement.KEY)
                 .ifPresent(placement -> placements.put(MetadataPlacement.GROUP_ID, placement));
         metadata.list(StreamPlacement.TABLE)
                 .forEach(placement -> placements.put(placement.streamId().value(), placement));
         return (int) placements.entrySet().stream()
-                .filter(group -> group.getValue().hasMember(context.getNodeId()))
-                .filter(group -> context.getRaftHost()
-                        .findLog(group.getKey())
+                .filter(group -> group.getValue().hasMember(cluster.nodeId()))
+                .filter(group -> raftHost.findLog(group.getKey())
                         .filter(ReplicatedLog::isCaughtUp)
                         .isEmpty())
                 .count();

@@ -2,8 +2,7 @@ package io.sentinelsync.control.status;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.sentinelsync.cluster.Broadcast;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
@@ -47,25 +46,25 @@ public final class StatusCollector {
     /** The body of {@code GET /admin/clients}. */
     public record UserStatus(List<UserInspection> nodes, List<String> diagnosis) {}
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
     private final StorageAdmin storage;
     private final Source source;
     private final LoadArchive loadArchive;
     private final Optional<Duration> sourceRetention;
 
     public StatusCollector(
-            ClusterContext context, StorageAdmin storage, Source source, Optional<Duration> sourceRetention) {
-        this.context = context;
+            ClusterClient cluster, StorageAdmin storage, Source source, Optional<Duration> sourceRetention) {
+        this.cluster = cluster;
         this.storage = storage;
         this.source = source;
-        this.loadArchive = new LoadArchive(context);
+        this.loadArchive = new LoadArchive(cluster);
         this.sourceRetention = sourceRetention;
     }
 
     public ClusterStatus collectStatus(@Nullable NodeId sentinelWriter) {
         Optional<MetadataSnapshot> latestMetadata = readLatestMetadata();
-        MetadataSnapshot metadata = latestMetadata.orElseGet(context.getMetadata()::getSnapshot);
-        var replicator = new ReplicatorClient(context);
+        MetadataSnapshot metadata = latestMetadata.orElseGet(cluster.metadata()::getSnapshot);
+        var replicator = new ReplicatorClient(cluster);
         Map<StreamRecord, CompletableFuture<StreamStatus>> statuses =
                 Maps.toMap(metadata.list(StreamRecord.TABLE), stream -> replicator.getStatus(stream.id()));
         CompletableFuture<StorageStatus> storageStatus = storage.readStatus();
@@ -92,7 +91,7 @@ public final class StatusCollector {
                 load.join());
         return new ClusterStatus(
                 diagnosis.time(),
-                context.getNodeId(),
+                cluster.nodeId(),
                 streams,
                 nodes,
                 metadata.getFeatureLevel(),
@@ -127,18 +126,18 @@ public final class StatusCollector {
      * status would then depend on the node that is asked.
      */
     private Optional<MetadataSnapshot> readLatestMetadata() {
-        List<Member> members = context.getMetadata()
+        List<Member> members = cluster.metadata()
                 .getSnapshot()
                 .get(MetadataPlacement.KEY)
                 .map(MetadataPlacement::members)
                 .orElse(List.of());
         long unreachableCount = members.stream()
-                .filter(member -> !context.getLiveness().isAlive(member.id()))
+                .filter(member -> !cluster.liveness().isAlive(member.id()))
                 .count();
         if (2 * unreachableCount > members.size()) {
             return Optional.empty();
         }
-        return context.getMetadata()
+        return cluster.metadata()
                 .readLatest()
                 .handle((snapshot, failure) -> Optional.ofNullable(snapshot))
                 .completeOnTimeout(Optional.empty(), CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
@@ -159,7 +158,7 @@ public final class StatusCollector {
         List<NodeRecord> nodes = metadata.list(NodeRecord.TABLE).stream()
                 .filter(node -> placement.hasMember(node.id()))
                 .toList();
-        return Broadcast.callLiveNodes(context, nodes, SpoolMethods.GET_STATUS, true, CALL_TIMEOUT)
+        return cluster.callLiveNodes(nodes, SpoolMethods.GET_STATUS, true, CALL_TIMEOUT)
                 .thenApply(statuses -> nodes.stream()
                         .map(node -> new SpoolView(node.id(), statuses.get(node.id())))
                         .toList());
@@ -167,8 +166,8 @@ public final class StatusCollector {
 
     /** Returns the responses of the nodes that answered. */
     private <Q, R> CompletableFuture<NavigableMap<NodeId, R>> callNodes(RpcMethod<Q, R> method, Q request) {
-        return Broadcast.callLiveNodes(
-                context, context.getMetadata().getSnapshot().list(NodeRecord.TABLE), method, request, CALL_TIMEOUT);
+        return cluster.callLiveNodes(
+                cluster.metadata().getSnapshot().list(NodeRecord.TABLE), method, request, CALL_TIMEOUT);
     }
 
     private StreamView describeStream(

@@ -1,7 +1,8 @@
 package io.sentinelsync.control.verify;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.DaemonThreads;
@@ -33,7 +34,8 @@ public final class VerificationService implements AutoCloseable {
     /** The body of a request for a verification. */
     public record Options(boolean replicasOnly) {}
 
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
+    private final EventLog events;
     private final Feeds feeds;
     private final Source source;
     private final String database;
@@ -44,13 +46,15 @@ public final class VerificationService implements AutoCloseable {
 
     /** {@code scratchDirectory} is created and deleted as needed. */
     public VerificationService(
-            ClusterContext cluster,
+            ClusterClient cluster,
+            EventLog events,
             Feeds feeds,
             Source source,
             String database,
             RocksResources resources,
             Path scratchDirectory) {
         this.cluster = cluster;
+        this.events = events;
         this.feeds = feeds;
         this.source = source;
         this.database = database;
@@ -65,7 +69,7 @@ public final class VerificationService implements AutoCloseable {
             throw new ServiceException(
                     VerificationError.VERIFICATION_RUNNING,
                     "node=%s is verifying streamId=%s. Remedy: wait, or use another node."
-                            .formatted(cluster.getNodeId(), latest.getReport().streamId()));
+                            .formatted(cluster.nodeId(), latest.getReport().streamId()));
         }
         var findings = new Findings(stream.id());
         latest = findings;
@@ -101,14 +105,13 @@ public final class VerificationService implements AutoCloseable {
         }
         VerificationReport report = findings.getReport();
         if (report.differenceCount() > 0) {
-            cluster.getEventLog()
-                    .recordEvent(
-                            VerificationError.VERIFICATION_FOUND_DIFFERENCES,
-                            stream.id(),
-                            "differenceCount=%d, first: %s"
-                                    .formatted(
-                                            report.differenceCount(),
-                                            report.differences().get(0)));
+            events.recordEvent(
+                    VerificationError.VERIFICATION_FOUND_DIFFERENCES,
+                    stream.id(),
+                    "differenceCount=%d, first: %s"
+                            .formatted(
+                                    report.differenceCount(),
+                                    report.differences().get(0)));
         }
     }
 

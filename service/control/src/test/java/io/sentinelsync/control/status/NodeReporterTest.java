@@ -31,8 +31,14 @@ class NodeReporterTest {
                         rpc,
                         new SimpleMeterRegistry(),
                         failure -> {});
-                var reporter = new NodeReporter(node, new NodeProfile(directory, "", 0, List.of()), null, () -> 0)) {
-            Metadata metadata = node.getMetadata();
+                var reporter = new NodeReporter(
+                        node.getClient(),
+                        node.getRaftHost(),
+                        new SimpleMeterRegistry(),
+                        new NodeProfile(directory, "", 0, List.of()),
+                        null,
+                        () -> 0)) {
+            Metadata metadata = node.getClient().metadata();
             metadata.update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream))
                     .join();
             await().atMost(Duration.ofMinutes(1))

@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -18,6 +19,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.gateway.GatewayStatistics;
@@ -66,7 +68,8 @@ import org.slf4j.LoggerFactory;
 public final class GatewayService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayService.class);
 
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
+    private final MeterRegistry meters;
     private final GatewayThreads threads;
     private final SyncEnvironment environment;
     private final TransportContext transport;
@@ -89,7 +92,9 @@ public final class GatewayService implements AutoCloseable {
      * @throws ServiceException if a key, a TLS file or the address is unusable
      */
     public static GatewayService start(
-            ClusterContext cluster,
+            ClusterClient cluster,
+            MeterRegistry meters,
+            TraceLog trace,
             Feeds feeds,
             BucketReader storage,
             SentinelClient sentinel,
@@ -100,11 +105,11 @@ public final class GatewayService implements AutoCloseable {
                 feeds,
                 storage,
                 sentinel,
-                cluster.getMetadata()::readLatest,
+                cluster.metadata()::readLatest,
                 (stream, rules) -> CompletableFuture.<BucketResolver>supplyAsync(
                         () -> stream.compileRules(rules, settings.database())::resolveBuckets,
                         threads.backgroundExecutor),
-                streamId -> new RowDecompressor(streamId, cluster.getMetadata()),
+                streamId -> new RowDecompressor(streamId, cluster.metadata()),
                 threads.resolutionExecutor,
                 System::nanoTime,
                 new SecureRandom()::nextLong,
@@ -113,11 +118,11 @@ public final class GatewayService implements AutoCloseable {
                 new BucketBudget(settings.limits()),
                 new PageCache(maxBufferedBytes / 2),
                 new FailureCounter(
-                        cluster.getMeterRegistry(),
+                        meters,
                         "sentinelsync.gateway.read.failures",
                         "A storage read failed, and its clients wait for a retry")::recordFailure);
         try {
-            return new GatewayService(cluster, threads, environment, settings);
+            return new GatewayService(cluster, meters, trace, threads, environment, settings);
         } catch (RuntimeException e) {
             threads.close();
             throw e;
@@ -125,8 +130,14 @@ public final class GatewayService implements AutoCloseable {
     }
 
     private GatewayService(
-            ClusterContext cluster, GatewayThreads threads, SyncEnvironment environment, GatewaySettings settings) {
+            ClusterClient cluster,
+            MeterRegistry meters,
+            TraceLog trace,
+            GatewayThreads threads,
+            SyncEnvironment environment,
+            GatewaySettings settings) {
         this.cluster = cluster;
+        this.meters = meters;
         this.threads = threads;
         this.environment = environment;
         transport = new TransportContext(
@@ -137,16 +148,16 @@ public final class GatewayService implements AutoCloseable {
                         threads.urgentSignatureExecutor,
                         threads.backgroundExecutor),
                 hubs,
-                () -> cluster.getMetadata().readLatest().thenRunAsync(this::applyMetadata, threads.backgroundExecutor),
+                () -> cluster.metadata().readLatest().thenRunAsync(this::applyMetadata, threads.backgroundExecutor),
                 new ConnectionRegistry(settings.limits().maxConnections()),
                 environment.sendBudget(),
                 new UploadBudget(settings.limits()),
-                new TransportMetrics(cluster.getMeterRegistry(), cluster.getTraceLog()),
+                new TransportMetrics(meters, trace),
                 new RefusedUsers(),
                 new UserHistory(settings.limits().maxBufferedBytes() / 8),
                 threads.encodingExecutor,
                 settings.limits());
-        isolationDetector = new IsolationDetector(cluster.getMetadata()::readLatest);
+        isolationDetector = new IsolationDetector(cluster.metadata()::readLatest);
         transport.connections().setReady(!transport.tokenVerifier().awaitsKeys());
         var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
         // A tablet that connected before this would receive RULE_SET_NOT_FOUND.
@@ -154,7 +165,7 @@ public final class GatewayService implements AutoCloseable {
         serverChannel = Transports.bindServer(threads.eventLoops, settings.listen(), initializer::initializeChannel);
         address = new Address(settings.listen().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
 
-        subscription = cluster.getMetadata().subscribe(unused -> applyMetadata());
+        subscription = cluster.metadata().subscribe(unused -> applyMetadata());
         ticker = PeriodicTasks.scheduleTask(
                 threads.eventLoops, this::onTimer, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);
         registerGauge("ready", statistics -> statistics.ready() ? 1 : 0);
@@ -219,13 +230,13 @@ public final class GatewayService implements AutoCloseable {
     public CompletableFuture<UserInspection> inspectUser(String userId) {
         long userKey = ObservedRequest.computeUserKey(userId);
         var result = CompletableFuture.completedFuture(new UserInspection(
-                cluster.getNodeId(),
+                cluster.nodeId(),
                 List.of(),
                 List.of(),
                 transport.userHistory().listConnections(userKey),
                 transport.userHistory().listRefusals(userKey)));
         for (RuleSetHub hub : hubs.values()) {
-            result = result.thenCombine(hub.inspectUser(cluster.getNodeId(), userKey), UserInspection::addConnections);
+            result = result.thenCombine(hub.inspectUser(cluster.nodeId(), userKey), UserInspection::addConnections);
         }
         return result;
     }
@@ -256,7 +267,7 @@ public final class GatewayService implements AutoCloseable {
 
     /** Applies this node's current copy, whose version decreases if the metadata is restored from backups. */
     private synchronized void applyMetadata() {
-        MetadataSnapshot snapshot = cluster.getMetadata().getSnapshot();
+        MetadataSnapshot snapshot = cluster.metadata().getSnapshot();
         if (isClosed || snapshot == appliedMetadata) {
             return;
         }
@@ -280,19 +291,19 @@ public final class GatewayService implements AutoCloseable {
 
     private long countLocalDatabases(MetadataSnapshot snapshot) {
         List<StreamPlacement> streams = snapshot.list(StreamPlacement.TABLE);
-        boolean hasStorage = snapshot.get(NodeRecord.TABLE.getKey(cluster.getNodeId()))
+        boolean hasStorage = snapshot.get(NodeRecord.TABLE.getKey(cluster.nodeId()))
                 .filter(node -> node.hasRole(Role.STORAGE))
                 .isPresent();
         return (hasStorage ? streams.size() : 0)
                 + streams.stream()
-                        .filter(stream -> stream.hasMember(cluster.getNodeId()))
+                        .filter(stream -> stream.hasMember(cluster.nodeId()))
                         .count();
     }
 
     /** Drains while an operator has taken this node out of service. */
     private void applyLifecycle(MetadataSnapshot snapshot) {
         boolean wasActive = isActive;
-        isActive = snapshot.get(NodeRecord.TABLE.getKey(cluster.getNodeId()))
+        isActive = snapshot.get(NodeRecord.TABLE.getKey(cluster.nodeId()))
                 .map(node -> node.lifecycle() == NodeLifecycle.ACTIVE)
                 .orElse(wasActive);
         if (wasActive && !isActive) {
@@ -327,7 +338,7 @@ public final class GatewayService implements AutoCloseable {
                 .connections()
                 .setReady(!isIsolated && !transport.tokenVerifier().awaitsKeys());
         boolean shouldEvict = evictionPolicy.shouldEvictClients(isIsolated, System.nanoTime())
-                || cluster.getLiveness().awaitsInboundTraffic();
+                || cluster.liveness().awaitsInboundTraffic();
         if (shouldEvict == isEvicting) {
             return;
         }
@@ -344,15 +355,15 @@ public final class GatewayService implements AutoCloseable {
     }
 
     private Suspicion assessIsolation() {
-        List<NodeRecord> nodes = cluster.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        List<NodeRecord> nodes = cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
                 .filter(NodeRecord::holdsData)
                 .toList();
         long unreachableCount = nodes.stream()
-                .filter(node -> !cluster.getLiveness().isAlive(node.id()))
+                .filter(node -> !cluster.liveness().isAlive(node.id()))
                 .count();
         if (unreachableCount > 0
                 && nodes.stream()
-                                .filter(node -> !node.id().equals(cluster.getNodeId()))
+                                .filter(node -> !node.id().equals(cluster.nodeId()))
                                 .count()
                         == unreachableCount) {
             return Suspicion.TOTAL;
@@ -366,6 +377,6 @@ public final class GatewayService implements AutoCloseable {
 
     private void registerGauge(String name, Function<GatewayStatistics, Number> field) {
         Gauge.builder("sentinelsync.gateway." + name, () -> field.apply(getStatistics()))
-                .register(cluster.getMeterRegistry());
+                .register(meters);
     }
 }

@@ -244,6 +244,16 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     @Override
+    public long getClusterId() {
+        return 1;
+    }
+
+    @Override
+    public boolean isCoordinator() {
+        return false;
+    }
+
+    @Override
     public MetadataSnapshot getSnapshot() {
         return snapshot;
     }

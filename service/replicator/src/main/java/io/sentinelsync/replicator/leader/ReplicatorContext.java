@@ -1,17 +1,29 @@
 package io.sentinelsync.replicator.leader;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.ingest.IngestService;
+import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.scan.ScanService;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.source.Source;
+import java.util.function.Consumer;
 
 /** The collaborators that all streams of a node use. */
 public record ReplicatorContext(
-        ClusterContext cluster,
+        ClusterClient cluster,
+        RaftHost raftHost,
+        EventLog events,
+        MeterRegistry meters,
+        TraceLog trace,
+        DiskBudget diskBudget,
+        Consumer<Throwable> onFatalError,
         Source source,
         IngestService ingest,
         SentinelClient sentinel,
@@ -20,6 +32,6 @@ public record ReplicatorContext(
         ReplicatorSettings settings) {
 
     public void recordEvent(StreamId streamId, Reason event) {
-        cluster.getEventLog().recordEvent(event.toErrorCode(), streamId, event.message());
+        events.recordEvent(event.toErrorCode(), streamId, event.message());
     }
 }

@@ -107,9 +107,9 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         scans = new ScanClient(source.getStreamRules().id(), context.scans());
         streamId = stream.id();
         ruleSet = stream.ruleSet();
-        MeterRegistry registry = context.cluster().getMeterRegistry();
+        MeterRegistry registry = context.meters();
         evaluationTimer = ConfirmationStage.EVALUATION.registerTimer(registry);
-        trace = context.cluster().getTraceLog();
+        trace = context.trace();
         raftTimer = ConfirmationStage.RAFT.registerTimer(registry);
         var random = new SplittableRandom(new SecureRandom().nextLong());
         protocol = new StreamProtocol(

@@ -50,7 +50,7 @@ public final class StreamSource {
         rules = stream.compileRules(streamRules, database);
         filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())
                 .withDocumentFilters(rules::getScanFilter);
-        Metadata metadata = context.cluster().getMetadata();
+        Metadata metadata = context.cluster().metadata();
         evaluator = new DocumentEvaluator(
                         rules::evaluateDocument,
                         () -> SentinelEpoch.readFrom(metadata.getSnapshot()),

@@ -5,13 +5,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.micrometer.core.instrument.Counter;
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
@@ -44,7 +44,8 @@ import org.bson.BsonDocument;
 public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSource, AutoCloseable {
     private record StreamEvaluator(StreamId streamId, SyncRules rules, DocumentEvaluator evaluator) {}
 
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
+    private final BackgroundBudget backgroundBudget;
     private final Source source;
     private final String database;
     private final Executor blockingPool;
@@ -59,21 +60,33 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     private final Cache<StreamId, StreamEvaluator> evaluators =
             CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(10)).build();
 
-    private ScanService(ClusterContext cluster, Source source, ReplicatorSettings settings, Executor blockingPool) {
+    private ScanService(
+            ClusterClient cluster,
+            MeterRegistry meters,
+            BackgroundBudget backgroundBudget,
+            Source source,
+            ReplicatorSettings settings,
+            Executor blockingPool) {
         this.cluster = cluster;
+        this.backgroundBudget = backgroundBudget;
         this.source = source;
         this.blockingPool = blockingPool;
         database = settings.database();
         splitter = new CollectionSplitter(source);
-        sourceBytes = cluster.getMeterRegistry().counter("sentinelsync.replicator.scan.source.bytes");
-        rowBytes = cluster.getMeterRegistry().counter("sentinelsync.replicator.scan.row.bytes");
+        sourceBytes = meters.counter("sentinelsync.replicator.scan.source.bytes");
+        rowBytes = meters.counter("sentinelsync.replicator.scan.row.bytes");
         scanPool =
                 Executors.newFixedThreadPool(settings.threadCount(), DaemonThreads.createFactory("replicator-scan-%d"));
     }
 
     public static ScanService start(
-            ClusterContext cluster, Source source, ReplicatorSettings settings, Executor blockingPool) {
-        var service = new ScanService(cluster, source, settings, blockingPool);
+            ClusterClient cluster,
+            MeterRegistry meters,
+            BackgroundBudget backgroundBudget,
+            Source source,
+            ReplicatorSettings settings,
+            Executor blockingPool) {
+        var service = new ScanService(cluster, meters, backgroundBudget, source, settings, blockingPool);
         var limits = new WorkerLimits(
                 Math.max(1, settings.memoryBytes() / 4), settings.threadCount(), settings.scanBytesPerSecond());
         service.registerHandlers(new ScanWorker(service, service, limits, new SecureRandom().nextLong()));
@@ -107,12 +120,12 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     @Override
     public NodeId getNodeId() {
-        return cluster.getNodeId();
+        return cluster.nodeId();
     }
 
     @Override
     public BackgroundBudget getBackgroundBudget() {
-        return cluster.getBackgroundBudget();
+        return backgroundBudget;
     }
 
     @Override
@@ -132,7 +145,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     @Override
     public List<NodeId> listWorkers() {
-        return cluster.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        return cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.REPLICATOR) && node.acceptsPlacement())
                 .map(NodeRecord::id)
                 .toList();
@@ -140,25 +153,18 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     @Override
     public boolean isAlive(NodeId node) {
-        return cluster.getLiveness().isAlive(node);
+        return cluster.liveness().isAlive(node);
     }
 
     @Override
     public boolean sharesScans() {
-        return cluster.getMetadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_2);
+        return cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_2);
     }
 
     @Override
     public <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        Rpc rpc = cluster.getRpc();
-        // A node that was removed meanwhile has no address. This node then answers that it holds no such rows.
-        Address address = cluster.getMetadata()
-                .getSnapshot()
-                .get(NodeRecord.TABLE.getKey(node))
-                .filter(unused -> !node.equals(getNodeId()))
-                .map(NodeRecord::address)
-                .orElse(rpc.getAddress());
-        return rpc.call(address, method, request, timeout);
+        // If the node was removed meanwhile, this node answers that it holds no such rows.
+        return cluster.callNodeOrSelf(node, method, request, timeout);
     }
 
     @Override
@@ -167,7 +173,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     }
 
     private void registerHandlers(ScanWorker worker) {
-        Rpc rpc = cluster.getRpc();
+        Rpc rpc = cluster.rpc();
         rpc.register(ScanMethods.READ_CHUNK, worker::readChunk);
         rpc.register(
                 ScanMethods.READ_ROWS,
@@ -200,7 +206,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     }
 
     private StreamEvaluator createEvaluator(StreamId rulesId) {
-        Metadata metadata = cluster.getMetadata();
+        Metadata metadata = cluster.metadata();
         StreamRecord stream = StreamRecord.findByRulesId(metadata.getSnapshot(), rulesId)
                 .or(() -> StreamRecord.findByRulesId(metadata.readLatest().join(), rulesId))
                 .orElseThrow(() -> new ServiceException(

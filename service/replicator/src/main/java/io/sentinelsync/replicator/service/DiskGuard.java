@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.service;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Confined to the stream's executor.
  */
 final class DiskGuard {
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
+    private final DiskBudget diskBudget;
     private final StreamId streamId;
     private final long quotaBytes;
     private CompletableFuture<?> runningProbe = CompletableFuture.allOf();
@@ -26,6 +28,7 @@ final class DiskGuard {
     DiskGuard(ReplicatorContext context, StreamId streamId) {
         this.streamId = streamId;
         cluster = context.cluster();
+        diskBudget = context.diskBudget();
         quotaBytes = context.settings().diskQuotaBytes();
     }
 
@@ -48,12 +51,12 @@ final class DiskGuard {
         int memberCount = ReplicatorRpc.listMembers(cluster, streamId).size();
         // The member count includes one that is joining, so half of an even count is not yet a stall.
         boolean lacksMajority = !lowNodes.isEmpty() && 2 * (answers.size() - lowNodes.size()) < memberCount;
-        if (lacksMajority || cluster.getDiskBudget().isExhausted()) {
+        if (lacksMajority || diskBudget.isExhausted()) {
             return Reason.of(ReplicatorError.DISK_FULL, """
                     The disks of nodes=%s are nearly full, so the stream has stopped reading the source and clients stay \
                     at the last checkpoint. It resumes by itself. Remedy: free or enlarge those disks.\
                     """.formatted(
-                            lowNodes.isEmpty() ? List.of(cluster.getNodeId()) : lowNodes));
+                            lowNodes.isEmpty() ? List.of(cluster.nodeId()) : lowNodes));
         }
         return diskBytes < quotaBytes
                 ? null

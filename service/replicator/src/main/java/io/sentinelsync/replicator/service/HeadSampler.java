@@ -1,6 +1,6 @@
 package io.sentinelsync.replicator.service;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.DaemonThreads;
@@ -20,13 +20,13 @@ public final class HeadSampler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HeadSampler.class);
     private static final long PERIOD_SECONDS = 3;
 
-    private final ClusterContext cluster;
+    private final Metadata metadata;
     private final SentinelStore store;
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("head-sampler"));
 
-    public HeadSampler(ClusterContext cluster, SentinelStore store) {
-        this.cluster = cluster;
+    public HeadSampler(Metadata metadata, SentinelStore store) {
+        this.metadata = metadata;
         this.store = store;
         PeriodicTasks.scheduleTask(executor, this::recordSample, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
     }
@@ -37,8 +37,8 @@ public final class HeadSampler implements AutoCloseable {
     }
 
     private void recordSample() {
-        MetadataSnapshot snapshot = cluster.getMetadata().getSnapshot();
-        if (!cluster.isCoordinator() || snapshot.list(StreamRecord.TABLE).isEmpty()) {
+        MetadataSnapshot snapshot = metadata.getSnapshot();
+        if (!metadata.isCoordinator() || snapshot.list(StreamRecord.TABLE).isEmpty()) {
             return;
         }
         try {
@@ -46,8 +46,7 @@ public final class HeadSampler implements AutoCloseable {
                 // Like a stream's highest counter, this one includes the sentinel's offset.
                 var sample = new HeadTimeline.Sample(
                         CheckpointIds.toCounter(sentinel.getCheckpointId()), System.currentTimeMillis());
-                cluster.getMetadata()
-                        .update((metadata, changes) -> changes.put(
+                metadata.update((metadata, changes) -> changes.put(
                                 HeadTimeline.KEY,
                                 HeadTimeline.readFrom(metadata).addSample(sample)))
                         .join();

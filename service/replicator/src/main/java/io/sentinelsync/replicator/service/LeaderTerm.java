@@ -3,7 +3,7 @@ package io.sentinelsync.replicator.service;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.PausedStreams;
@@ -54,7 +54,7 @@ final class LeaderTerm implements AutoCloseable {
             """;
 
     private final ReplicatorContext context;
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
     private final StreamMember member;
     private final StreamRecord stream;
     private final ReplicatedLog log;
@@ -92,7 +92,7 @@ final class LeaderTerm implements AutoCloseable {
         this.executor = executor;
         cluster = context.cluster();
         meters = new StreamMeters(
-                cluster.getMeterRegistry(),
+                context.meters(),
                 stream,
                 member::getState,
                 this::getHealth,
@@ -172,7 +172,7 @@ final class LeaderTerm implements AutoCloseable {
             if ((health.sourceSilenceNanos() >= HANDOVER_SILENCE_NANOS
                             || health.stall() != null
                             || context.sentinel().findRefusal().isPresent()
-                            || cluster.getDiskBudget().isLow())
+                            || context.diskBudget().isLow())
                     && !member.canLead()
                     && handover.isDone()) {
                 handover = transferLeadership();
@@ -201,7 +201,7 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private void updateProtocol(StreamLeader current, boolean isViewStale) {
-        MetadataSnapshot metadata = cluster.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         metadata.get(StreamRecord.TABLE.getKey(stream.id())).ifPresent(current::observeRules);
         boolean isSealRequested = metadata.get(StreamRecord.TABLE.getKey(stream.id()))
                 .map(StreamRecord::sealRequested)
@@ -237,7 +237,7 @@ final class LeaderTerm implements AutoCloseable {
             requireNonNull(eventAuditor).advanceAudit(protocol.getCommittedProgress());
             StreamFence fence = protocol.getFenceToLift();
             if (fence != null && !isSealRequested && fenceLift.isDone()) {
-                fenceLift = CheckpointBounds.liftFence(cluster.getMetadata(), fence);
+                fenceLift = CheckpointBounds.liftFence(cluster.metadata(), fence);
             }
         });
     }
@@ -257,7 +257,7 @@ final class LeaderTerm implements AutoCloseable {
             return true;
         }
         if (metadata.isEnabled(FeatureLevel.LEVEL_3)) {
-            floorUpdate = CheckpointBounds.raiseFloor(cluster.getMetadata(), stream)
+            floorUpdate = CheckpointBounds.raiseFloor(cluster.metadata(), stream)
                     .thenApply(snapshot -> true)
                     .exceptionally(cause -> {
                         LOG.warn(
@@ -291,7 +291,7 @@ final class LeaderTerm implements AutoCloseable {
 
     /** Best effort: a stream never waits for another stream of its rule set. */
     private CompletableFuture<?> probeRuleSet(StreamLeader current) {
-        return CompletableFuture.allOf(cluster.getMetadata().getSnapshot().list(StreamRecord.TABLE).stream()
+        return CompletableFuture.allOf(cluster.metadata().getSnapshot().list(StreamRecord.TABLE).stream()
                 .filter(other ->
                         other.ruleSet().equals(stream.ruleSet()) && !other.id().equals(stream.id()))
                 .map(other -> ReplicatorRpc.callMembers(cluster, other.id(), ReplicatorRpc.PROBE_MEMBER, probe -> false)
@@ -304,7 +304,7 @@ final class LeaderTerm implements AutoCloseable {
 
     private CompletableFuture<?> transferLeadership() {
         Predicate<MemberProbe> isSuccessor =
-                probe -> probe.canLead() && !probe.nodeId().equals(cluster.getNodeId());
+                probe -> probe.canLead() && !probe.nodeId().equals(cluster.nodeId());
         return ReplicatorRpc.callMembers(cluster, stream.id(), ReplicatorRpc.PROBE_MEMBER, isSuccessor)
                 .thenCompose(probes -> probes.stream()
                         .filter(isSuccessor)
@@ -314,11 +314,11 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private CompletableFuture<Void> transferLeadership(NodeId successor) {
-        String message = cluster.getDiskBudget().isLow()
+        String message = context.diskBudget().isLow()
                 ? "The node %s has a nearly full disk and has handed the stream to %s. Remedy: free or enlarge its disk."
-                        .formatted(cluster.getNodeId(), successor)
+                        .formatted(cluster.nodeId(), successor)
                 : "The node %s cannot use the source and has handed the stream to %s. Remedy: check its conditions in `status`, and its network."
-                        .formatted(cluster.getNodeId(), successor);
+                        .formatted(cluster.nodeId(), successor);
         return log.transferLeadership(successor)
                 .thenRun(() ->
                         context.recordEvent(stream.id(), Reason.of(ReplicatorError.LEADERSHIP_TRANSFERRED, message)));
@@ -328,7 +328,7 @@ final class LeaderTerm implements AutoCloseable {
     private void handleFailure(Throwable cause) {
         stopLeader();
         if (cause instanceof Error) {
-            cluster.reportFatalError(cause);
+            context.onFatalError().accept(cause);
         } else if (!ServiceException.hasCode(cause, RaftError.NOT_LEADER) && log.isLeader()) {
             if (failure == null) {
                 LOG.error("{}: The leader of streamId={} restarts.", ReplicatorError.STREAM_FAILED, stream.id(), cause);

@@ -1,6 +1,6 @@
 package io.sentinelsync.replicator.service;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.replicator.StreamStatus;
@@ -19,9 +19,9 @@ public final class ReplicatorClient {
     private static final Duration RESNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ROW_COUNT_TIMEOUT = Duration.ofMinutes(2);
 
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
 
-    public ReplicatorClient(ClusterContext cluster) {
+    public ReplicatorClient(ClusterClient cluster) {
         this.cluster = cluster;
     }
 
@@ -60,7 +60,7 @@ public final class ReplicatorClient {
                     .filter(member -> member.id().equals(status.leader()))
                     .findFirst()
                     .orElseThrow(() -> StatusReporter.createNoLeaderError(streamId));
-            return cluster.getRpc().call(leader.address(), method, streamId, timeout);
+            return cluster.rpc().call(leader.address(), method, streamId, timeout);
         });
     }
 

@@ -1,6 +1,6 @@
 package io.sentinelsync.replicator.service;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
@@ -48,12 +48,12 @@ final class ReplicatorRpc {
      * otherwise when every call has ended. Failed calls are left out.
      */
     static <R> CompletableFuture<List<R>> callMembers(
-            ClusterContext cluster, StreamId streamId, RpcMethod<StreamId, R> method, Predicate<R> isConclusive) {
+            ClusterClient cluster, StreamId streamId, RpcMethod<StreamId, R> method, Predicate<R> isConclusive) {
         var result = new CompletableFuture<List<R>>();
         List<R> answers = new CopyOnWriteArrayList<>();
         CompletableFuture<?>[] calls = listMembers(cluster, streamId).stream()
-                .filter(member -> cluster.getLiveness().isAlive(member.id()))
-                .map(member -> cluster.getRpc()
+                .filter(member -> cluster.liveness().isAlive(member.id()))
+                .map(member -> cluster.rpc()
                         .call(member.address(), method, streamId, TIMEOUT)
                         .thenAccept(answer -> {
                             answers.add(answer);
@@ -66,8 +66,8 @@ final class ReplicatorRpc {
         return result;
     }
 
-    static List<Member> listMembers(ClusterContext cluster, StreamId streamId) {
-        return cluster.getMetadata()
+    static List<Member> listMembers(ClusterClient cluster, StreamId streamId) {
+        return cluster.metadata()
                 .getSnapshot()
                 .get(StreamPlacement.TABLE.getKey(streamId))
                 .map(StreamPlacement::members)

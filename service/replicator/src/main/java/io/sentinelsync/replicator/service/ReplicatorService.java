@@ -5,16 +5,22 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.ingest.IngestService;
+import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.index.RocksIndex;
@@ -42,6 +48,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +58,7 @@ public final class ReplicatorService implements AutoCloseable {
     private static final long METADATA_GROUP_ID = 0;
 
     private final ReplicatorContext context;
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
     private final FeedServer feedServer;
     private final RocksResources rocksResources;
     private final Map<StreamId, StreamMember> members = new ConcurrentHashMap<>();
@@ -66,7 +73,14 @@ public final class ReplicatorService implements AutoCloseable {
 
     /** Starts without waiting for any stream. The caller closes the arguments after this service. */
     public static ReplicatorService start(
-            ClusterContext cluster,
+            ClusterClient cluster,
+            RaftHost raftHost,
+            EventLog events,
+            MeterRegistry meters,
+            TraceLog trace,
+            DiskBudget diskBudget,
+            BackgroundBudget backgroundBudget,
+            Consumer<Throwable> onFatalError,
             Source source,
             IngestService ingest,
             SentinelClient sentinel,
@@ -74,8 +88,22 @@ public final class ReplicatorService implements AutoCloseable {
             RocksResources rocksResources,
             ReplicatorSettings settings) {
         var resources = new NodeResources(settings);
-        ScanService scans = ScanService.start(cluster, source, settings, resources.getBlockingPool());
-        var context = new ReplicatorContext(cluster, source, ingest, sentinel, resources, scans, settings);
+        ScanService scans =
+                ScanService.start(cluster, meters, backgroundBudget, source, settings, resources.getBlockingPool());
+        var context = new ReplicatorContext(
+                cluster,
+                raftHost,
+                events,
+                meters,
+                trace,
+                diskBudget,
+                onFatalError,
+                source,
+                ingest,
+                sentinel,
+                resources,
+                scans,
+                settings);
         return new ReplicatorService(context, feedServer, rocksResources);
     }
 
@@ -85,10 +113,10 @@ public final class ReplicatorService implements AutoCloseable {
         this.rocksResources = rocksResources;
         cluster = context.cluster();
         findStoredStreams();
-        registerHandlers(cluster.getRpc());
+        registerHandlers(cluster.rpc());
         // The timer retries deletions that metadata could not confirm, and finds corrupted indexes.
         PeriodicTasks.scheduleTask(executor, this::queueReconciliation, 1, 1, SECONDS);
-        subscription = cluster.getMetadata().subscribe(snapshot -> queueReconciliation());
+        subscription = cluster.metadata().subscribe(snapshot -> queueReconciliation());
     }
 
     @Override
@@ -120,10 +148,10 @@ public final class ReplicatorService implements AutoCloseable {
             StreamMember member = getMember(streamId);
             long checkpointId = member.getState().head().checkpointId();
             return CompletableFuture.completedFuture(new ReplicatorRpc.MemberProbe(
-                    cluster.getNodeId(),
+                    cluster.nodeId(),
                     checkpointId,
                     member.canLead(),
-                    cluster.getDiskBudget().isLow()));
+                    context.diskBudget().isLow()));
         });
     }
 
@@ -132,13 +160,13 @@ public final class ReplicatorService implements AutoCloseable {
         if (member == null) {
             throw new ServiceException(
                     ReplicatorError.STREAM_UNAVAILABLE,
-                    "The node %s is not a member of streamId=%s.".formatted(cluster.getNodeId(), streamId));
+                    "The node %s is not a member of streamId=%s.".formatted(cluster.nodeId(), streamId));
         }
         return member;
     }
 
     private void findStoredStreams() {
-        for (long groupId : cluster.getRaftHost().listStoredGroups()) {
+        for (long groupId : context.raftHost().listStoredGroups()) {
             if (groupId != METADATA_GROUP_ID) {
                 storedStreams.add(new StreamId(groupId));
             }
@@ -161,7 +189,7 @@ public final class ReplicatorService implements AutoCloseable {
         if (isReconciliationQueued.compareAndSet(false, true) && !executor.isShutdown()) {
             executor.execute(() -> {
                 isReconciliationQueued.set(false);
-                reconcileMembers(cluster.getMetadata().getSnapshot(), Set.of());
+                reconcileMembers(cluster.metadata().getSnapshot(), Set.of());
             });
         }
     }
@@ -176,7 +204,7 @@ public final class ReplicatorService implements AutoCloseable {
             Set<StreamId> unassignedStreams = new HashSet<>(storedStreams);
             for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
                 Optional<StreamRecord> stream = metadata.get(StreamRecord.TABLE.getKey(placement.streamId()));
-                if (stream.isPresent() && placement.hasMember(cluster.getNodeId())) {
+                if (stream.isPresent() && placement.hasMember(cluster.nodeId())) {
                     unassignedStreams.remove(placement.streamId());
                     openMemberIfAbsent(stream.get(), placement);
                 }
@@ -184,12 +212,12 @@ public final class ReplicatorService implements AutoCloseable {
             Sets.intersection(unassignedStreams, deletableStreams).forEach(this::deleteMember);
             if (!deletableStreams.containsAll(unassignedStreams) && deletion.isDone()) {
                 // The local copy of metadata can be older than the files, for example after a restart.
-                deletion = cluster.getMetadata()
+                deletion = cluster.metadata()
                         .readLatest()
                         .thenAcceptAsync(latest -> reconcileMembers(latest, unassignedStreams), executor);
             }
         } catch (IOException | RuntimeException | Error e) {
-            cluster.reportFatalError(e);
+            context.onFatalError().accept(e);
         }
     }
 
@@ -198,7 +226,7 @@ public final class ReplicatorService implements AutoCloseable {
         if (member != null && member.isIndexCorrupted()) {
             String message =
                     "The document index on node %s failed a checksum and is rebuilt. Remedy: check the node's disk."
-                            .formatted(cluster.getNodeId());
+                            .formatted(cluster.nodeId());
             context.recordEvent(stream.id(), Reason.of(ReplicatorError.DOCUMENT_INDEX_CORRUPTED, message));
             closeMember(stream.id());
         }
@@ -214,7 +242,7 @@ public final class ReplicatorService implements AutoCloseable {
 
     private void deleteMember(StreamId streamId) {
         closeMember(streamId);
-        cluster.getRaftHost().deleteLog(streamId.value());
+        context.raftHost().deleteLog(streamId.value());
         RocksStore.deleteDirectory(getDirectory(streamId));
         storedStreams.remove(streamId);
         LOG.info("Deleted the log and the document index of streamId={}.", streamId);

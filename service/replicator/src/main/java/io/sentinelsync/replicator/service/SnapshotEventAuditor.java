@@ -1,7 +1,8 @@
 package io.sentinelsync.replicator.service;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.MetadataTable;
@@ -31,7 +32,8 @@ final class SnapshotEventAuditor {
         static final MetadataTable<Coverage> TABLE = new MetadataTable<>("snapshot-events", Coverage.class);
     }
 
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
+    private final EventLog events;
     private final StreamId streamId;
     private final StreamProgress initial;
     private final Reason snapshotReason;
@@ -40,8 +42,10 @@ final class SnapshotEventAuditor {
     private volatile boolean hasAudited;
 
     /** {@code initial} and {@code snapshotReason} are what a leader found at its start. */
-    SnapshotEventAuditor(ClusterContext cluster, StreamId streamId, StreamProgress initial, Reason snapshotReason) {
+    SnapshotEventAuditor(
+            ClusterClient cluster, EventLog events, StreamId streamId, StreamProgress initial, Reason snapshotReason) {
         this.cluster = cluster;
+        this.events = events;
         this.streamId = streamId;
         this.initial = initial;
         this.snapshotReason = snapshotReason;
@@ -58,16 +62,14 @@ final class SnapshotEventAuditor {
         }
         var coverage = new Coverage(streamId, committed.resnapshotCount(), committed.state() == StreamState.STREAMING);
         if (!hasAudited) {
-            step = cluster.getMetadata().readLatest().thenAccept(metadata -> {
+            step = cluster.metadata().readLatest().thenAccept(metadata -> {
                 listMissingEvents(metadata)
-                        .forEach(event ->
-                                cluster.getEventLog().recordEvent(event.toErrorCode(), streamId, event.message()));
+                        .forEach(event -> events.recordEvent(event.toErrorCode(), streamId, event.message()));
                 hasAudited = true;
             });
-        } else if (!findCoverage(cluster.getMetadata().getSnapshot()).equals(Optional.of(coverage))) {
-            step = cluster.getEventLog()
-                    .flushEvents()
-                    .thenComposeAsync(unused -> cluster.getMetadata()
+        } else if (!findCoverage(cluster.metadata().getSnapshot()).equals(Optional.of(coverage))) {
+            step = events.flushEvents()
+                    .thenComposeAsync(unused -> cluster.metadata()
                             .update((metadata, changes) -> storeCoverage(coverage, metadata, changes)));
         }
     }
@@ -101,8 +103,8 @@ final class SnapshotEventAuditor {
     private List<String> listEarlierCodes(MetadataSnapshot metadata) {
         return metadata.list(ClusterEvent.TABLE).stream()
                 .filter(event -> streamId.equals(event.streamId()))
-                .filter(event -> !event.nodeId().equals(cluster.getNodeId())
-                        || event.time().isBefore(startTime))
+                .filter(event ->
+                        !event.nodeId().equals(cluster.nodeId()) || event.time().isBefore(startTime))
                 .map(ClusterEvent::code)
                 .toList();
     }

@@ -74,8 +74,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
             throw e;
         }
         try {
-            member.log = placement.openLog(
-                    context.cluster().getRaftHost(), context.cluster().getNodeId(), member.stateMachine);
+            member.log = placement.openLog(context.raftHost(), context.cluster().nodeId(), member.stateMachine);
         } catch (RuntimeException e) {
             member.close();
             throw e;
@@ -95,10 +94,10 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         long maxLogBytes = Longs.min(
                 settings.maxLogBytes(),
                 settings.diskQuotaBytes() / 2,
-                context.cluster().getDiskBudget().getMaxLogBytes());
+                context.diskBudget().getMaxLogBytes());
         stateMachine =
                 new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
-        statusReporter = new StatusReporter(stream.id(), context.cluster().getNodeId(), index);
+        statusReporter = new StatusReporter(stream.id(), context.cluster().nodeId(), index);
         executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + stream.id()));
         storageLag = new StorageLagTracker(stateMachine.getFeedHead(), System.nanoTime());
         publisher = feedServer.addStream(
@@ -132,7 +131,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         StreamProgress progress = getState().progress();
         return progress.state() == StreamState.RETIRED
                 ? measured
-                : HeadTimeline.readFrom(context.cluster().getMetadata().getSnapshot())
+                : HeadTimeline.readFrom(context.cluster().metadata().getSnapshot())
                         .correctHealth(measured, progress.highestCounter(), System.currentTimeMillis());
     }
 
@@ -161,7 +160,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     private StreamSource createSource() {
         int revision = getState().progress().rules().applied();
         MetadataKey<StreamRecord> key = StreamRecord.TABLE.getKey(stream.id());
-        Metadata metadata = context.cluster().getMetadata();
+        Metadata metadata = context.cluster().metadata();
         StreamRecord local = metadata.getSnapshot().get(key).orElse(stream);
         StreamRecord current = local.findRevision(revision).isPresent()
                 ? local
@@ -180,6 +179,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     SnapshotEventAuditor createEventAuditor() {
         return new SnapshotEventAuditor(
                 context.cluster(),
+                context.events(),
                 stream.id(),
                 getState().progress(),
                 ScanPlan.readFrom(index).reason());
@@ -204,7 +204,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     @Override
     public void publishEntry(FeedEntry entry) {
         if (term != null) {
-            TraceLog trace = context.cluster().getTraceLog();
+            TraceLog trace = context.trace();
             entry.requests()
                     .forEach(request ->
                             trace.recordEvent(TracePoint.COMMITTED, request.nonce(), request.checkpointId()));
@@ -221,9 +221,9 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
 
     @Override
     public List<LogRetention.LogReader> listLogReaders() {
-        Liveness liveness = context.cluster().getLiveness();
+        Liveness liveness = context.cluster().liveness();
         // A node with no partitions reports Long.MAX_VALUE, and must not count as a surviving copy.
-        return context.cluster().getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        return context.cluster().metadata().getSnapshot().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.STORAGE))
                 .map(node -> new LogRetention.LogReader(
                         publisher.getStorageProgress(node.id()),
@@ -235,22 +235,21 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
 
     @Override
     public boolean hasDiskSpace() {
-        return !context.cluster().getDiskBudget().isExhausted();
+        return !context.diskBudget().isExhausted();
     }
 
     @Override
     public long getLogShareBytes() {
-        return context.cluster().getDiskBudget().getLogShareBytes((int)
-                context.cluster().getMetadata().getSnapshot().list(StreamPlacement.TABLE).stream()
+        return context.diskBudget()
+                .getLogShareBytes((int) context.cluster().metadata().getSnapshot().list(StreamPlacement.TABLE).stream()
                         .filter(placement ->
-                                placement.hasMember(context.cluster().getNodeId()))
+                                placement.hasMember(context.cluster().nodeId()))
                         .count());
     }
 
     @Override
     public boolean canLead() {
-        return context.source().isReachable()
-                && !context.cluster().getDiskBudget().isLow();
+        return context.source().isReachable() && !context.diskBudget().isLow();
     }
 
     @Override

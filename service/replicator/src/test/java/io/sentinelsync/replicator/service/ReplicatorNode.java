@@ -1,11 +1,14 @@
 package io.sentinelsync.replicator.service;
 
 import com.google.common.reflect.Reflection;
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.node.ClusterNode;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.ingest.IngestSettings;
 import io.sentinelsync.replicator.ReplicatorSettings;
@@ -32,7 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The replicator of one test node and the services that it needs, with a source connection that can be cut. */
 final class ReplicatorNode implements AutoCloseable {
-    final ClusterContext context;
+    final ClusterNode member;
     final ReplicatorSettings settings;
 
     private final Source source;
@@ -51,8 +54,11 @@ final class ReplicatorNode implements AutoCloseable {
     /** Models a leader that stops between the commit of an entry and the recording of its event. */
     volatile boolean discardsEvents;
 
-    ReplicatorNode(ClusterContext context, String sourceUri, ReplicatorSettings settings) {
-        this.context = context;
+    ReplicatorNode(ClusterNode member, String sourceUri, ReplicatorSettings settings) {
+        this.member = member;
+        ClusterClient cluster = member.getClient();
+        var meters = new SimpleMeterRegistry();
+        TraceLog trace = member.getTraceLog();
         this.settings = settings;
         source = MongoSource.connect(SourceSettings.createDefault(sourceUri, settings.database()));
         Source interruptibleSource = Reflection.newProxy(Source.class, (proxy, method, arguments) -> {
@@ -73,37 +79,59 @@ final class ReplicatorNode implements AutoCloseable {
             }
         });
         sentinel = SentinelService.start(
-                context,
+                cluster,
+                member.getEventLog(),
+                meters,
+                trace,
                 interruptibleSource,
                 new SourceAddress(List.of("source"), settings.database()),
                 Optional::empty,
                 SentinelSettings.createDefault());
         ingest = new IngestService(
-                context,
+                cluster,
+                member.getEventLog(),
+                meters,
+                trace,
+                member.getBackgroundBudget(),
+                member::reportFatalError,
                 interruptibleSource,
                 sentinel,
                 IngestSettings.createDefault(
                         settings.directory().resolveSibling(settings.directory().getFileName() + "-spool"),
                         settings.database()),
                 settings.getSpoolSettings());
-        feedServer = FeedServer.start(context);
-        feeds = FeedClient.start(context);
-        EventLog discardingLog = new EventLog() {
+        feedServer = FeedServer.start(cluster, meters);
+        feeds = FeedClient.start(cluster, member.getRaftHost(), meters, trace);
+        EventLog lossyLog = new EventLog() {
             @Override
-            public void recordEvent(ErrorCode code, StreamId streamId, String message) {}
+            public void recordEvent(ErrorCode code, StreamId streamId, String message) {
+                if (!discardsEvents) {
+                    member.getEventLog().recordEvent(code, streamId, message);
+                }
+            }
 
             @Override
             public CompletableFuture<?> flushEvents() {
-                return new CompletableFuture<>();
+                return discardsEvents
+                        ? new CompletableFuture<>()
+                        : member.getEventLog().flushEvents();
             }
         };
-        ClusterContext lossyContext = Reflection.newProxy(
-                ClusterContext.class,
-                (proxy, method, arguments) -> discardsEvents && method.getName().equals("getEventLog")
-                        ? discardingLog
-                        : method.invoke(context, arguments));
         replicator = ReplicatorService.start(
-                lossyContext, interruptibleSource, ingest, sentinel, feedServer, rocksResources, settings);
+                cluster,
+                member.getRaftHost(),
+                lossyLog,
+                meters,
+                trace,
+                member.getDiskBudget(),
+                member.getBackgroundBudget(),
+                member::reportFatalError,
+                interruptibleSource,
+                ingest,
+                sentinel,
+                feedServer,
+                rocksResources,
+                settings);
     }
 
     /** Reports as a storage node that has all partitions, has applied {@code appliedIndex} and has flushed nothing. */

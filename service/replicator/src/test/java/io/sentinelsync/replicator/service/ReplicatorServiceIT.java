@@ -11,7 +11,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
 import com.mongodb.client.model.Updates;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -110,7 +110,7 @@ class ReplicatorServiceIT {
         int firstLeader = findLeader(waitForState(StreamState.STREAMING));
 
         updateNotes(1, 100);
-        cluster.getNode(firstLeader).getRpc().close();
+        cluster.getNode(firstLeader).getClient().rpc().close();
         nodes.remove(firstLeader).close();
         cluster.stopNodes(firstLeader);
         updateNotes(101, 200);
@@ -154,7 +154,7 @@ class ReplicatorServiceIT {
                 .join();
         for (ReplicatorNode node : nodes.values()) {
             waitUntil(() -> !Files.exists(node.settings.directory().resolve(STREAM_ID.toString())));
-            assertThat(node.context.getRaftHost().listStoredGroups()).doesNotContain(STREAM_ID.value());
+            assertThat(node.member.getRaftHost().listStoredGroups()).doesNotContain(STREAM_ID.value());
         }
     }
 
@@ -439,20 +439,20 @@ class ReplicatorServiceIT {
     }
 
     private int findLeader(StreamStatus status) {
-        return Iterables.getOnlyElement(
-                Maps.filterValues(nodes, node -> node.context.getNodeId().equals(status.leader()))
-                        .keySet());
+        return Iterables.getOnlyElement(Maps.filterValues(
+                        nodes, node -> node.member.getClient().nodeId().equals(status.leader()))
+                .keySet());
     }
 
     private ReplicatorClient createClient() {
-        return new ReplicatorClient(getContext());
+        return new ReplicatorClient(getClusterClient());
     }
 
     private Metadata getMetadata() {
-        return getContext().getMetadata();
+        return getClusterClient().metadata();
     }
 
-    private ClusterContext getContext() {
-        return cluster.listNodes().get(0);
+    private ClusterClient getClusterClient() {
+        return cluster.listNodes().get(0).getClient();
     }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
-import io.sentinelsync.cluster.FakeClusterContext;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.NodeId;
@@ -19,7 +19,6 @@ import io.sentinelsync.stream.StreamState;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,13 +28,7 @@ class SnapshotEventAuditorTest {
 
     private final FakeMetadata metadata = new FakeMetadata();
     private final List<String> recordedCodes = new ArrayList<>();
-    private final FakeClusterContext cluster = new FakeClusterContext(
-            new NodeId("new"), metadata, nodeId -> true, false, recordedCodes::add, failure -> {});
-
-    @AfterEach
-    void closeRpc() {
-        cluster.getRpc().close();
-    }
+    private final ClusterClient cluster = new ClusterClient(new NodeId("new"), null, metadata, nodeId -> true);
 
     /** An empty {@code coveredCount} stands for a stream that only earlier releases have led. */
     @ParameterizedTest
@@ -70,7 +63,11 @@ class SnapshotEventAuditorTest {
         });
         var progress = new StreamProgress(state, 1, 1, 1, RESNAPSHOT_COUNT, 0, 0, 0, null, RulesRevisions.INITIAL);
         var auditor = new SnapshotEventAuditor(
-                cluster, STREAM_ID, progress, Reason.of(ReplicatorError.SENTINEL_GAP, "The counter skipped a value."));
+                cluster,
+                (code, streamId, message) -> recordedCodes.add(code.name()),
+                STREAM_ID,
+                progress,
+                Reason.of(ReplicatorError.SENTINEL_GAP, "The counter skipped a value."));
 
         auditor.advanceAudit(progress);
         auditor.advanceAudit(progress);

@@ -3,7 +3,8 @@ package io.sentinelsync.sentinel.service;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * is another route to their database and the node records it. The sentinel of a copy never advances. Thread-safe.
  */
 final class DatabaseGuard implements DatabaseCheck {
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final EventLog events;
     private final Metadata metadata;
     private final SentinelStore store;
     private final SourceAddress address;
@@ -45,17 +47,19 @@ final class DatabaseGuard implements DatabaseCheck {
     private volatile List<NodeId> contradictingPeers = List.of();
 
     DatabaseGuard(
-            ClusterContext context,
+            ClusterClient cluster,
+            EventLog events,
             SentinelStore store,
             SourceAddress address,
             SourceViews views,
             DataLossCheck dataLossCheck) {
-        this.context = context;
+        this.cluster = cluster;
+        this.events = events;
         this.store = store;
         this.address = address;
         this.views = views;
         this.dataLossCheck = dataLossCheck;
-        metadata = context.getMetadata();
+        metadata = cluster.metadata();
     }
 
     @Override
@@ -98,7 +102,7 @@ final class DatabaseGuard implements DatabaseCheck {
         SourceRecord record = getRecord();
         if (record.hasAddress(address)) {
             // Otherwise the record would keep this node's previous address, or lose this one with the other node.
-            if (!address.equals(record.addresses().get(context.getNodeId().value()))) {
+            if (!address.equals(record.addresses().get(cluster.nodeId().value()))) {
                 addAddress(latest -> latest.hasAddress(address));
             }
         } else if (isNewCluster(metadata.getSnapshot())
@@ -112,7 +116,7 @@ final class DatabaseGuard implements DatabaseCheck {
         metadata.update((snapshot, changes) -> {
                     if (isNewCluster(snapshot)
                             && !SourceRecord.readFrom(snapshot).hasAddress(address)) {
-                        changes.put(SourceRecord.KEY, SourceRecord.createFor(context.getNodeId(), address));
+                        changes.put(SourceRecord.KEY, SourceRecord.createFor(cluster.nodeId(), address));
                     }
                 })
                 .join();
@@ -152,7 +156,7 @@ final class DatabaseGuard implements DatabaseCheck {
                 .map(NodeRecord::id)
                 .collect(toSet());
         Set<NodeId> liveNodes =
-                dataNodes.stream().filter(context.getLiveness()::isAlive).collect(toSet());
+                dataNodes.stream().filter(cluster.liveness()::isAlive).collect(toSet());
         return SourceElection.selectAfterUpgrade(views.collectSentinels(sentinel), liveNodes, dataNodes)
                 .filter(address::namesSameDatabase)
                 .isPresent();
@@ -193,11 +197,8 @@ final class DatabaseGuard implements DatabaseCheck {
                 })
                 .join();
         if (isNewHold.get()) {
-            context.getEventLog()
-                    .recordEvent(
-                            SentinelError.SOURCE_EMPTY,
-                            null,
-                            createHoldError(reason).getMessage());
+            events.recordEvent(
+                    SentinelError.SOURCE_EMPTY, null, createHoldError(reason).getMessage());
         }
     }
 
@@ -221,7 +222,7 @@ final class DatabaseGuard implements DatabaseCheck {
                     if (condition.test(latest)
                             && SentinelEpoch.readFrom(snapshot).epoch() <= maxEpoch) {
                         List<NodeId> nodes = Lists.transform(snapshot.list(NodeRecord.TABLE), NodeRecord::id);
-                        changes.put(SourceRecord.KEY, latest.withAddress(context.getNodeId(), address, nodes));
+                        changes.put(SourceRecord.KEY, latest.withAddress(cluster.nodeId(), address, nodes));
                     }
                 })
                 .join();

@@ -3,23 +3,24 @@ package io.sentinelsync.sentinel.service;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Gauge;
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ConfirmationStage;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
-import io.sentinelsync.core.Address;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
-import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
@@ -48,7 +49,10 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     /** Heartbeats detect failures. This timeout only ends a call whose response was lost. */
     private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(10);
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final EventLog events;
+    private final MeterRegistry meters;
+    private final TraceLog trace;
     private final SentinelSettings settings;
     private final SentinelStore store;
     private final SourceViews views;
@@ -69,29 +73,35 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
             Executors.newFixedThreadPool(2, DaemonThreads.createFactory("sentinel-view-%d"));
 
     private SentinelService(
-            ClusterContext context,
+            ClusterClient cluster,
+            EventLog events,
+            MeterRegistry meters,
+            TraceLog trace,
             SentinelStore store,
             SourceAddress address,
             DataLossCheck dataLossCheck,
             SentinelSettings settings) {
-        this.context = context;
+        this.cluster = cluster;
+        this.events = events;
+        this.meters = meters;
+        this.trace = trace;
         this.settings = settings;
-        Metadata metadata = context.getMetadata();
+        Metadata metadata = cluster.metadata();
         this.store = store;
-        views = new SourceViews(context, store, address, viewPool);
-        database = new DatabaseGuard(context, store, address, views, dataLossCheck);
+        views = new SourceViews(cluster, store, address, viewPool);
+        database = new DatabaseGuard(cluster, events, store, address, views, dataLossCheck);
         guard = new OwnershipGuard(
-                store, metadata, context.getEventLog(), new SentinelOwner(context.getClusterId()), database);
+                store, metadata, events, new SentinelOwner(cluster.metadata().getClusterId()), database);
         updater = createUpdater();
         writer = startWriter(updater, new BumpScheduler(settings.getMinBumpInterval(), settings.maxStampsPerBump()));
         standby = startWriter(createUpdater(), settings.createStandbyScheduler());
-        deliveryTimer = new DeliveryTimer(ConfirmationStage.DELIVERY.registerTimer(context.getMeterRegistry()));
-        router = new WriterRouter(context.getNodeId(), settings.heartbeatInterval());
+        deliveryTimer = new DeliveryTimer(ConfirmationStage.DELIVERY.registerTimer(meters));
+        router = new WriterRouter(cluster.nodeId(), settings.heartbeatInterval());
         Gauge.builder(
                         "sentinelsync.sentinel.epoch",
                         () -> SentinelEpoch.readFrom(metadata.getSnapshot()).epoch())
-                .register(context.getMeterRegistry());
-        Rpc rpc = context.getRpc();
+                .register(meters);
+        Rpc rpc = cluster.rpc();
         rpc.register(SentinelMethods.SUBMIT, stamps -> submitUnlessRefused(writer, stamps));
         rpc.register(SentinelMethods.SUBMIT_OVERDUE, stamps -> submitUnlessRefused(standby, stamps));
         rpc.register(
@@ -101,17 +111,20 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         long intervalNanos = settings.heartbeatInterval().toNanos();
         heartbeatTask = PeriodicTasks.scheduleTask(
                 rpc.getEventLoops(), this::sendHeartbeats, intervalNanos, intervalNanos, NANOSECONDS);
-        probe = new SourceProbe(context, guard, database, this);
+        probe = new SourceProbe(metadata, events, guard, database, this);
     }
 
     /** Blocks for a few seconds at most, and only if the metadata does not record {@code address}. */
     public static SentinelService start(
-            ClusterContext context,
+            ClusterClient cluster,
+            EventLog events,
+            MeterRegistry meters,
+            TraceLog trace,
             SentinelStore store,
             SourceAddress address,
             DataLossCheck dataLossCheck,
             SentinelSettings settings) {
-        var service = new SentinelService(context, store, address, dataLossCheck, settings);
+        var service = new SentinelService(cluster, events, meters, trace, store, address, dataLossCheck, settings);
         service.probe.start();
         return service;
     }
@@ -122,7 +135,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     public SourceCommands createSourceCommands() {
-        return new SourceCommands(context, views);
+        return new SourceCommands(cluster.metadata(), events, views);
     }
 
     @Override
@@ -132,7 +145,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     @Override
     public void requestCheckpoint(String ruleSet, long userKey, long nonce) {
-        context.getTraceLog().recordEvent(TracePoint.REQUESTED, nonce, userKey);
+        trace.recordEvent(TracePoint.REQUESTED, nonce, userKey);
         addStamp(new Stamp.CheckpointRequest(ruleSet, userKey, nonce));
     }
 
@@ -143,7 +156,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     @Override
     public CompletableFuture<?> fenceStream(StreamId streamId) {
-        return context.getMetadata().update((snapshot, changes) -> {
+        return cluster.metadata().update((snapshot, changes) -> {
             if (snapshot.isEnabled(FeatureLevel.LEVEL_3)
                     && SentinelEpoch.readFrom(snapshot)
                             .findMaxCheckpointId(streamId)
@@ -199,8 +212,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         if (database.isUndecided()) {
             database.claimNewCluster();
         }
-        return new SourceTakeover(store, context.getMetadata(), context.getEventLog(), guard)
-                .takeOverSource(exported, isForced);
+        return new SourceTakeover(store, cluster.metadata(), events, guard).takeOverSource(exported, isForced);
     }
 
     /** Returns the node to which this node sends its stamps. */
@@ -224,12 +236,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private SentinelUpdater createUpdater() {
-        return new SentinelUpdater(store, context.getMetadata(), context.getEventLog(), guard, InstantSource.system());
+        return new SentinelUpdater(store, cluster.metadata(), events, guard, InstantSource.system());
     }
 
     private SentinelWriter startWriter(SentinelUpdater ownUpdater, BumpScheduler scheduler) {
-        return new SentinelWriter(
-                ownUpdater, scheduler, context.getEventLog(), context.getMeterRegistry(), context.getTraceLog());
+        return new SentinelWriter(ownUpdater, scheduler, events, meters, trace);
     }
 
     /** A refusal makes the sender select another writer at once. */
@@ -252,7 +263,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private boolean hasEpoch() {
-        return SentinelEpoch.readFrom(context.getMetadata().getSnapshot()).epoch() > 0;
+        return SentinelEpoch.readFrom(cluster.metadata().getSnapshot()).epoch() > 0;
     }
 
     private void addStamp(Stamp stamp) {
@@ -271,7 +282,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private boolean hasStandby() {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         // The first write of an epoch takes several steps, in which a second writer would only compete.
         return settings.getMaxStandbyBumps() > 0
                 && metadata.isEnabled(FeatureLevel.LEVEL_2)
@@ -280,10 +291,10 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     private void scheduleStandby(Stamp stamp) {
         Runnable submitIfOverdue = () -> applyToRouter(state -> state.selectStandby(stamp))
-                .ifPresent(overdue ->
-                        callNode(overdue.writer(), SentinelMethods.SUBMIT_OVERDUE, overdue.stamps(), SUBMIT_TIMEOUT));
+                .ifPresent(overdue -> cluster.callNodeOrSelf(
+                        overdue.writer(), SentinelMethods.SUBMIT_OVERDUE, overdue.stamps(), SUBMIT_TIMEOUT));
         try {
-            context.getRpc()
+            cluster.rpc()
                     .getEventLoops()
                     .schedule(submitIfOverdue, applyToRouter(WriterRouter::getOverdueNanos), NANOSECONDS);
         } catch (RejectedExecutionException e) {
@@ -308,7 +319,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private CompletableFuture<Duration> sendSubmission(Submission submission) {
-        return callNode(submission.writer(), SentinelMethods.SUBMIT, submission.stamps(), SUBMIT_TIMEOUT)
+        return cluster.callNodeOrSelf(submission.writer(), SentinelMethods.SUBMIT, submission.stamps(), SUBMIT_TIMEOUT)
                 .whenComplete((result, failure) -> {
                     if (failure == null) {
                         synchronized (router) {
@@ -323,23 +334,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     private void sendHeartbeats() {
         for (NodeId node : applyToRouter(state -> state.startHeartbeats(System.nanoTime()))) {
-            callNode(node, SentinelMethods.HEARTBEAT, true, settings.heartbeatTimeout())
+            cluster.callNodeOrSelf(node, SentinelMethods.HEARTBEAT, true, settings.heartbeatTimeout())
                     .exceptionally(failure -> false)
                     .thenAccept(isHealthy -> applyToRouter(state -> state.completeHeartbeat(node, isHealthy))
                             .ifPresent(this::sendSubmission));
         }
-    }
-
-    private <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        Rpc rpc = context.getRpc();
-        // Any node can write, so this one stands in for a node that has just left the cluster.
-        Address address = context.getMetadata()
-                .getSnapshot()
-                .get(NodeRecord.TABLE.getKey(node))
-                .filter(record -> !node.equals(context.getNodeId()))
-                .map(NodeRecord::address)
-                .orElse(rpc.getAddress());
-        return rpc.call(address, method, request, timeout);
     }
 
     private <T> T applyToRouter(Function<WriterRouter, T> operation) {

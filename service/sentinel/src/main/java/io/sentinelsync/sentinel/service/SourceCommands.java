@@ -3,7 +3,8 @@ package io.sentinelsync.sentinel.service;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.ErrorCode;
@@ -19,11 +20,13 @@ import java.util.Set;
 
 /** The operator's changes of the {@link SourceRecord}. Each works on any node, blocks, and returns what it changed. */
 public final class SourceCommands {
-    private final ClusterContext context;
+    private final Metadata metadata;
+    private final EventLog events;
     private final SourceViews views;
 
-    SourceCommands(ClusterContext context, SourceViews views) {
-        this.context = context;
+    SourceCommands(Metadata metadata, EventLog events, SourceViews views) {
+        this.metadata = metadata;
+        this.events = events;
         this.views = views;
     }
 
@@ -39,8 +42,7 @@ public final class SourceCommands {
                 .orElseThrow(() -> new IllegalArgumentException(
                         "No running node is configured with source=%s. The nodes have %s. Nothing was changed."
                                 .formatted(target, addresses)));
-        SourceRecord previous =
-                SourceRecord.readFrom(context.getMetadata().readLatest().join());
+        SourceRecord previous = SourceRecord.readFrom(metadata.readLatest().join());
         if (previous.hasAddress(configured.getValue())) {
             return "The cluster already replicates source=%s. Nothing was changed.".formatted(target);
         }
@@ -58,8 +60,7 @@ public final class SourceCommands {
                     moved, configure and restart those nodes first. Otherwise correct the configuration of node %s.\
                     """.formatted(otherNodes, target, configured.getKey()));
         }
-        context.getMetadata()
-                .update((snapshot, changes) -> {
+        metadata.update((snapshot, changes) -> {
                     startEpoch(snapshot, changes);
                     changes.put(SourceRecord.KEY, SourceRecord.createFor(configured.getKey(), configured.getValue()));
                 })
@@ -72,8 +73,7 @@ public final class SourceCommands {
 
     /** Ends the hold on {@code database}, however many documents it has. */
     public String confirmResnapshot(String database) {
-        context.getMetadata()
-                .update((snapshot, changes) -> {
+        metadata.update((snapshot, changes) -> {
                     SourceRecord record = SourceRecord.readFrom(snapshot);
                     checkArgument(
                             record.holdReason() != null, "No re-snapshot awaits confirmation. Nothing was changed.");
@@ -99,7 +99,7 @@ public final class SourceCommands {
     }
 
     private String recordChange(ErrorCode code, String message) {
-        context.getEventLog().recordEvent(code, null, message);
+        events.recordEvent(code, null, message);
         return message;
     }
 }

@@ -3,7 +3,8 @@ package io.sentinelsync.sentinel.service;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Stopwatch;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -34,7 +35,8 @@ final class SourceProbe implements AutoCloseable {
     /** No stream has this ID, so none takes a probe's barrier for its own. */
     private static final StreamId PROBE_ID = new StreamId(3);
 
-    private final ClusterContext context;
+    private final Metadata metadata;
+    private final EventLog events;
     private final OwnershipGuard guard;
     private final DatabaseGuard database;
     private final SentinelClient sentinel;
@@ -49,8 +51,10 @@ final class SourceProbe implements AutoCloseable {
     /** Confined to the executor. */
     private boolean isMismatchReported;
 
-    SourceProbe(ClusterContext context, OwnershipGuard guard, DatabaseGuard database, SentinelClient sentinel) {
-        this.context = context;
+    SourceProbe(
+            Metadata metadata, EventLog events, OwnershipGuard guard, DatabaseGuard database, SentinelClient sentinel) {
+        this.metadata = metadata;
+        this.events = events;
         this.guard = guard;
         this.database = database;
         this.sentinel = sentinel;
@@ -97,7 +101,7 @@ final class SourceProbe implements AutoCloseable {
     }
 
     private boolean hasEpoch() {
-        return SentinelEpoch.readFrom(context.getMetadata().getSnapshot()).epoch() > 0;
+        return SentinelEpoch.readFrom(metadata.getSnapshot()).epoch() > 0;
     }
 
     private boolean hasWaitedForFounders() {
@@ -107,9 +111,8 @@ final class SourceProbe implements AutoCloseable {
     private void reportMismatch() {
         Optional<ServiceException> mismatch = database.findMismatch();
         if (mismatch.isPresent() && !isMismatchReported) {
-            context.getEventLog()
-                    .recordEvent(
-                            SentinelError.SOURCE_MISMATCH, null, mismatch.get().getMessage());
+            events.recordEvent(
+                    SentinelError.SOURCE_MISMATCH, null, mismatch.get().getMessage());
         }
         isMismatchReported = mismatch.isPresent();
     }

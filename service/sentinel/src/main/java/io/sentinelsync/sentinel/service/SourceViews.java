@@ -1,7 +1,6 @@
 package io.sentinelsync.sentinel.service;
 
-import io.sentinelsync.cluster.Broadcast;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
@@ -30,13 +29,13 @@ final class SourceViews {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
     private final SourceAddress address;
 
-    SourceViews(ClusterContext context, SentinelStore store, SourceAddress address, Executor blockingPool) {
-        this.context = context;
+    SourceViews(ClusterClient cluster, SentinelStore store, SourceAddress address, Executor blockingPool) {
+        this.cluster = cluster;
         this.address = address;
-        context.getRpc()
+        cluster.rpc()
                 .register(
                         GET_VIEW,
                         shouldRead -> CompletableFuture.supplyAsync(
@@ -57,11 +56,11 @@ final class SourceViews {
     /** Returns the ID of {@code sentinel} if this cluster wrote it, otherwise null. */
     @Nullable
     SentinelId findOwnId(@Nullable Bytes sentinel) {
-        SentinelEpoch epoch = SentinelEpoch.readFrom(context.getMetadata().getSnapshot());
+        SentinelEpoch epoch = SentinelEpoch.readFrom(cluster.metadata().getSnapshot());
         return SentinelDocument.parse(sentinel) instanceof SentinelDocument document
                         && document.epoch() <= epoch.epoch()
                         && document.counter() <= epoch.ceiling()
-                        && new SentinelOwner(context.getClusterId())
+                        && new SentinelOwner(cluster.metadata().getClusterId())
                                 .findRefusal(sentinel, epoch)
                                 .isEmpty()
                 ? document.getId()
@@ -69,12 +68,12 @@ final class SourceViews {
     }
 
     private NavigableMap<NodeId, SourceView> collectViews(boolean shouldRead, @Nullable SentinelId ownId) {
-        List<NodeRecord> peers = context.getMetadata().getSnapshot().list(NodeRecord.TABLE).stream()
-                .filter(node -> !node.id().equals(context.getNodeId()) && (!shouldRead || node.holdsData()))
+        List<NodeRecord> peers = cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(node -> !node.id().equals(cluster.nodeId()) && (!shouldRead || node.holdsData()))
                 .toList();
-        NavigableMap<NodeId, SourceView> views = Broadcast.callLiveNodes(context, peers, GET_VIEW, shouldRead, TIMEOUT)
-                .join();
-        views.put(context.getNodeId(), new SourceView(address, ownId));
+        NavigableMap<NodeId, SourceView> views =
+                cluster.callLiveNodes(peers, GET_VIEW, shouldRead, TIMEOUT).join();
+        views.put(cluster.nodeId(), new SourceView(address, ownId));
         return views;
     }
 }

@@ -1,18 +1,20 @@
 package io.sentinelsync.sentinel.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
-import io.sentinelsync.cluster.FakeClusterContext;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.SourceError;
@@ -196,19 +198,20 @@ class SentinelServiceTest {
 
         Node(String name) {
             id = new NodeId(name);
-            var context = new FakeClusterContext(
+            rpc = Rpc.start(RpcSettings.forLoopback(0));
+            var cluster = new ClusterClient(
                     id,
+                    rpc,
                     metadata,
                     nodeId -> usesLiveness
-                            || Assertions.<Boolean>fail("The sentinel service must use its own heartbeats"),
-                    false,
-                    code -> {},
-                    failure -> fail("A fatal error was reported", failure));
-            rpc = context.getRpc();
+                            || Assertions.<Boolean>fail("The sentinel service must use its own heartbeats"));
             NodeRecord record = NodeRecord.createActive(id, rpc.getAddress(), "zone", Set.of(Role.values()));
             metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
             service = SentinelService.start(
-                    context,
+                    cluster,
+                    (code, streamId, message) -> {},
+                    new SimpleMeterRegistry(),
+                    new TraceLog(),
                     store,
                     new SourceAddress(List.of("source"), "app"),
                     Optional::empty,

@@ -2,8 +2,8 @@ package io.sentinelsync.server.admin;
 
 import com.google.common.io.Resources;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
@@ -71,12 +71,10 @@ public final class AdminRoutes {
         router.addPublicRoute("GET /probes/startup", request -> Map.of("started", true));
     }
 
-    public void addStatusRoutes(ClusterContext cluster, StatusCollector status, SentinelService sentinel) {
+    public void addStatusRoutes(Metadata metadata, StatusCollector status, SentinelService sentinel) {
         router.addRoute("GET /admin/status", request -> status.collectStatus(sentinel.getWriter()));
         router.addRoute("GET /admin/load", request -> status.collectLoadHistory());
-        router.addRoute(
-                "GET /admin/events",
-                request -> cluster.getMetadata().getSnapshot().list(ClusterEvent.TABLE));
+        router.addRoute("GET /admin/events", request -> metadata.getSnapshot().list(ClusterEvent.TABLE));
         router.addRoute("GET /admin/clients", request -> status.inspectUser(request.getParameter("user")));
     }
 
@@ -110,28 +108,27 @@ public final class AdminRoutes {
                 .sum();
     }
 
-    public void addStreamRoutes(ClusterContext cluster, StorageAdmin storage) {
-        router.addRoute("GET /admin/streams/:stream", request -> getStream(cluster, request));
+    public void addStreamRoutes(Metadata metadata, ReplicatorClient replicator, StorageAdmin storage) {
+        router.addRoute("GET /admin/streams/:stream", request -> getStream(metadata, request));
         router.addRoute("POST /admin/streams/:stream/resnapshot", request -> {
-            StreamRecord stream = getStream(cluster, request);
-            new ReplicatorClient(cluster).requestResnapshot(stream.id()).join();
+            StreamRecord stream = getStream(metadata, request);
+            replicator.requestResnapshot(stream.id()).join();
             return describeResult(stream, "Requested a re-snapshot. `status` shows its progress.");
         });
-        router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(cluster, request, true));
-        router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(cluster, request, false));
+        router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(metadata, request, true));
+        router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(metadata, request, false));
         router.addCommand(
                 "POST /admin/streams/:stream/expire-history",
                 request ->
-                        storage.expireHistory(getStream(cluster, request).id()).join());
+                        storage.expireHistory(getStream(metadata, request).id()).join());
     }
 
-    private static Map<String, String> setPaused(ClusterContext cluster, AdminRequest request, boolean shouldPause) {
-        StreamRecord stream = getStream(cluster, request);
+    private static Map<String, String> setPaused(Metadata metadata, AdminRequest request, boolean shouldPause) {
+        StreamRecord stream = getStream(metadata, request);
         var wasPaused = new AtomicBoolean();
-        cluster.getMetadata()
-                .update((metadata, changes) -> {
-                    wasPaused.set(PausedStreams.isPaused(metadata, stream.id()));
-                    PausedStreams.setPaused(metadata, changes, stream.id(), shouldPause);
+        metadata.update((snapshot, changes) -> {
+                    wasPaused.set(PausedStreams.isPaused(snapshot, stream.id()));
+                    PausedStreams.setPaused(snapshot, changes, stream.id(), shouldPause);
                 })
                 .join();
         if (wasPaused.get() == shouldPause) {
@@ -152,11 +149,11 @@ public final class AdminRoutes {
                 "Stream %s (%s, version %d): %s".formatted(stream.id(), stream.ruleSet(), stream.version(), result));
     }
 
-    public void addVerificationRoutes(ClusterContext cluster, VerificationService verification) {
+    public void addVerificationRoutes(Metadata metadata, VerificationService verification) {
         router.addRoute(
                 "POST /admin/streams/:stream/verify",
                 request -> verification.startVerification(
-                        getStream(cluster, request),
+                        getStream(metadata, request),
                         request.body().length() > 0
                                 && request.decodeBody(VerificationService.Options.class)
                                         .replicasOnly()));
@@ -169,18 +166,17 @@ public final class AdminRoutes {
                                 "This node's last verification is not id=" + request.getParameter("id"))));
     }
 
-    public void addClusterRoutes(ClusterContext cluster, SentinelService sentinel) {
-        var restore = new MetadataRestore(cluster, sentinel);
-        Metadata metadata = cluster.getMetadata();
+    public void addClusterRoutes(Metadata metadata, EventLog events, SentinelService sentinel) {
+        var restore = new MetadataRestore(metadata, sentinel);
+
         Map.of("activate", NodeLifecycle.ACTIVE, "drain", NodeLifecycle.DRAINING, "remove", NodeLifecycle.REMOVING)
                 .forEach((action, lifecycle) -> router.addCommand("POST /admin/nodes/:node/" + action, request -> {
                     var nodeId = new NodeId(request.getParameter("node"));
                     Membership.setLifecycle(metadata, nodeId, lifecycle).join();
-                    cluster.getEventLog()
-                            .recordEvent(
-                                    ServerError.NODE_LIFECYCLE_CHANGED,
-                                    null,
-                                    "An operator set nodeId=%s to %s.".formatted(nodeId, lifecycle));
+                    events.recordEvent(
+                            ServerError.NODE_LIFECYCLE_CHANGED,
+                            null,
+                            "An operator set nodeId=%s to %s.".formatted(nodeId, lifecycle));
                 }));
         router.addRoute(
                 "GET /admin/metadata", request -> new Response(200, "application/json", restore.createExport()));
@@ -207,11 +203,11 @@ public final class AdminRoutes {
     }
 
     /** Resolves the parameter {@code stream}: a stream ID, or a rule set's name for its active stream. */
-    private static StreamRecord getStream(ClusterContext cluster, AdminRequest request) {
+    private static StreamRecord getStream(Metadata metadata, AdminRequest request) {
         String name = request.getParameter("stream");
-        MetadataSnapshot metadata = cluster.getMetadata().readLatest().join();
-        return metadata.get(StreamRecord.TABLE.getKey(name))
-                .or(() -> RuleSetState.findIn(metadata, name).map(RuleSetState::active))
+        MetadataSnapshot snapshot = metadata.readLatest().join();
+        return snapshot.get(StreamRecord.TABLE.getKey(name))
+                .or(() -> RuleSetState.findIn(snapshot, name).map(RuleSetState::active))
                 .orElseThrow(() -> new ServiceException(
                         ServerError.NOT_FOUND, "\"%s\" is neither a stream ID nor a rule set.".formatted(name)));
     }

@@ -1,6 +1,5 @@
 package io.sentinelsync.server.admin;
 
-import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
@@ -26,10 +25,10 @@ final class MetadataRestore {
     private final String clusterName;
     private final SentinelService sentinel;
 
-    MetadataRestore(ClusterContext cluster, SentinelService sentinel) {
+    MetadataRestore(Metadata metadata, SentinelService sentinel) {
         this.sentinel = sentinel;
-        metadata = cluster.getMetadata();
-        clusterName = Long.toHexString(cluster.getClusterId());
+        this.metadata = metadata;
+        clusterName = Long.toHexString(metadata.getClusterId());
     }
 
     Bytes createExport() {

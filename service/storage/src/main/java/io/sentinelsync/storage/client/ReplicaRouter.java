@@ -2,7 +2,7 @@ package io.sentinelsync.storage.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
@@ -36,13 +36,13 @@ public final class ReplicaRouter {
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration DEMOTION_PERIOD = Duration.ofSeconds(1);
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
 
     /** When each node last failed a read or was slow. */
     private final Map<NodeId, Long> demotedAtNanos = new ConcurrentHashMap<>();
 
-    public ReplicaRouter(ClusterContext context) {
-        this.context = context;
+    public ReplicaRouter(ClusterClient cluster) {
+        this.cluster = cluster;
     }
 
     /**
@@ -65,14 +65,14 @@ public final class ReplicaRouter {
 
     /** Lower is better. The local node saves a network hop, and a node that is already chosen saves a request. */
     private int rankNode(NodeId nodeId, Set<NodeId> chosenNodes, long nowNanos) {
-        if (!context.getLiveness().isAlive(nodeId)) {
+        if (!cluster.liveness().isAlive(nodeId)) {
             return 4;
         }
         Long demotedAt = demotedAtNanos.get(nodeId);
         if (demotedAt != null && nowNanos - demotedAt < DEMOTION_PERIOD.toNanos()) {
             return 3;
         }
-        if (nodeId.equals(context.getNodeId())) {
+        if (nodeId.equals(cluster.nodeId())) {
             return 0;
         }
         return chosenNodes.contains(nodeId) ? 1 : 2;
@@ -126,7 +126,7 @@ public final class ReplicaRouter {
             if (result.isDone()) {
                 return;
             }
-            MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+            MetadataSnapshot metadata = cluster.metadata().getSnapshot();
             PartitionMap map = PartitionMap.readFrom(metadata);
             Map<NodeId, List<Item<T, R>>> groups = new HashMap<>();
             List<Item<T, R>> exhausted = new ArrayList<>();
@@ -157,7 +157,7 @@ public final class ReplicaRouter {
         private @Nullable NodeId chooseNode(Item<T, R> item, List<NodeId> nodes, Set<NodeId> chosenNodes) {
             long nowNanos = System.nanoTime();
             // Gateways start at different replicas, which spreads the reads of a bucket that every tablet has.
-            int offset = Math.floorMod(context.getNodeId().hashCode() + item.partition, Math.max(1, nodes.size()));
+            int offset = Math.floorMod(cluster.nodeId().hashCode() + item.partition, Math.max(1, nodes.size()));
             NodeId bestNode = null;
             int bestRank = Integer.MAX_VALUE;
             for (int index = 0; index < nodes.size(); index++) {
@@ -184,7 +184,7 @@ public final class ReplicaRouter {
             Future<?> hedgeTimer = scheduleTask(hedgeDelay, followUp);
             var request = new ReadRequest<>(
                     point, group.stream().map(item -> item.query).toList(), maxBytes);
-            NodeCalls.callNode(context.getRpc(), metadata, nodeId, method, request, CALL_TIMEOUT)
+            NodeCalls.callNode(cluster.rpc(), metadata, nodeId, method, request, CALL_TIMEOUT)
                     .whenComplete((answers, failure) -> {
                         hedgeTimer.cancel(false);
                         synchronized (this) {
@@ -232,7 +232,7 @@ public final class ReplicaRouter {
 
         private Future<?> scheduleTask(Duration delay, Runnable task) {
             try {
-                return context.getRpc().getEventLoops().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+                return cluster.rpc().getEventLoops().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
             } catch (RejectedExecutionException e) {
                 result.completeExceptionally(
                         new ServiceException(StorageError.STORAGE_UNAVAILABLE, "This node is stopping.", e));

@@ -1,7 +1,6 @@
 package io.sentinelsync.storage.protocol;
 
-import io.sentinelsync.cluster.Broadcast;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -30,11 +29,11 @@ public final class NodeCalls {
     }
 
     /** Requests the statistics of every live storage node. Never fails: a node that does not respond is omitted. */
-    public static CompletableFuture<CopyInventory> collectInventory(ClusterContext context, MetadataSnapshot metadata) {
+    public static CompletableFuture<CopyInventory> collectInventory(ClusterClient cluster, MetadataSnapshot metadata) {
         List<NodeRecord> storageNodes = metadata.list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.STORAGE))
                 .toList();
-        return Broadcast.callLiveNodes(context, storageNodes, StorageMethods.GET_STATISTICS, true, STATISTICS_TIMEOUT)
-                .thenApply(statistics -> new CopyInventory(metadata, statistics, context.getLiveness()));
+        return cluster.callLiveNodes(storageNodes, StorageMethods.GET_STATISTICS, true, STATISTICS_TIMEOUT)
+                .thenApply(statistics -> new CopyInventory(metadata, statistics, cluster.liveness()));
     }
 }

@@ -88,7 +88,7 @@ final class ActiveStore {
         if (map.version() == 0) {
             return;
         }
-        NodeId nodeId = environment.cluster.getNodeId();
+        NodeId nodeId = environment.cluster.nodeId();
         Assignment target = map.version() == assignment.mapVersion()
                 ? assignment
                 : new Assignment(map.version(), map.findOwnedPartitions(nodeId), map.findAssignedPartitions(nodeId));

@@ -62,7 +62,7 @@ final class FeedFollower {
 
     /** Subscribes to the store's partitions from its position, unless that subscription exists or the disk is exhausted. */
     void updateSubscription() {
-        if (environment.cluster.getDiskBudget().isExhausted()) {
+        if (environment.diskBudget.isExhausted()) {
             closeSubscription();
             waiters.setAppliedIndex(store.getHead().position().index());
             return;

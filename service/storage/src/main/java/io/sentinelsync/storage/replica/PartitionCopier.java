@@ -1,7 +1,7 @@
 package io.sentinelsync.storage.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -43,7 +43,7 @@ final class PartitionCopier {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
     private final ReplicaEnvironment environment;
-    private final ClusterContext cluster;
+    private final ClusterClient cluster;
     private final StreamId streamId;
     private final BucketStore store;
     private final FeedFollower follower;
@@ -77,7 +77,7 @@ final class PartitionCopier {
 
     /** Returns whether the disk has room, a session is free and one of {@code missing} is not being copied. */
     boolean canOpenSession(BitSet missing) {
-        return !cluster.getDiskBudget().isLow()
+        return !environment.diskBudget.isLow()
                 && !subtractSubscribed(missing).isEmpty()
                 && ownSession.availablePermits() + environment.extraCopySessions.availablePermits() > 0;
     }
@@ -120,7 +120,7 @@ final class PartitionCopier {
     private Map<NodeId, BitSet> findPeerCopies(long minIndex) {
         Map<NodeId, BitSet> copies = new LinkedHashMap<>();
         CopyInventory inventory = NodeCalls.collectInventory(
-                        cluster, cluster.getMetadata().getSnapshot())
+                        cluster, cluster.metadata().getSnapshot())
                 .join();
         List<NodeStatistics> nodes = new ArrayList<>(inventory.statistics().values());
         Collections.shuffle(nodes);
@@ -218,10 +218,10 @@ final class PartitionCopier {
         try (var partitionImport = new PartitionImport(store)) {
             Bytes chunk = awaitResponse(requestChunk.apply(0));
             for (long chunkIndex = 1; chunk.length() > 0; chunkIndex++) {
-                if (cluster.getDiskBudget().isLow()) {
+                if (environment.diskBudget.isLow()) {
                     throw new ServiceException(
                             StorageError.REPLICA_UNAVAILABLE,
-                            "The disk of node=%s is nearly full.".formatted(cluster.getNodeId()));
+                            "The disk of node=%s is nearly full.".formatted(cluster.nodeId()));
                 }
                 environment.importThrottle.acquireBytes(chunk.length());
                 CompletableFuture<Bytes> nextChunk = requestChunk.apply(chunkIndex);
@@ -234,8 +234,7 @@ final class PartitionCopier {
     }
 
     private <Q, R> CompletableFuture<R> callSource(NodeId source, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        return NodeCalls.callNode(
-                cluster.getRpc(), cluster.getMetadata().getSnapshot(), source, method, request, timeout);
+        return NodeCalls.callNode(cluster.rpc(), cluster.metadata().getSnapshot(), source, method, request, timeout);
     }
 
     /** Reports any failure as REPLICA_UNAVAILABLE, so that the peer's corruption is not mistaken for a local one. */

@@ -46,12 +46,12 @@ public final class RequestHandlers implements AutoCloseable {
 
     public RequestHandlers(ReplicaEnvironment environment, Function<StreamId, Optional<StreamReplica>> replicas) {
         this.replicas = replicas;
-        meters = environment.cluster.getMeterRegistry();
+        meters = environment.meters;
         Pool summaries = createPool("summary");
         Pool firstPages = createPool("first_page");
         Pool laterPages = createPool("later_page");
         Pool verification = createPool("verify");
-        Rpc rpc = environment.cluster.getRpc();
+        Rpc rpc = environment.cluster.rpc();
         rpc.register(
                 StorageMethods.READ_SUMMARIES,
                 request -> serveRead(
@@ -117,7 +117,7 @@ public final class RequestHandlers implements AutoCloseable {
 
     /** The result blocks while it reads a dictionary that this node's copy of the metadata lacks. */
     private static Function<Operation, Bytes> createRowReader(ReplicaEnvironment environment, StreamId streamId) {
-        var decompressor = new RowDecompressor(streamId, environment.cluster.getMetadata());
+        var decompressor = new RowDecompressor(streamId, environment.cluster.metadata());
         return put -> {
             decompressor.loadDictionaries(List.of(put)).join();
             return decompressor.decompressRow(put.data());

@@ -88,7 +88,7 @@ final class StoreMaintenance {
     void startDueTasks(long requestedFloorOpId) {
         advanceBounds(requestedFloorOpId);
         // Even a task that frees space writes first.
-        if (environment.cluster.getDiskBudget().isExhausted()) {
+        if (environment.diskBudget.isExhausted()) {
             return;
         }
         if (flushTask.isDue(unflushedBytes >= FLUSH_BYTES ? Duration.ZERO : environment.settings.flushInterval())) {

@@ -102,13 +102,13 @@ public final class StreamReplica {
     }
 
     private void reconcileStore() {
-        if (awaitsDiskSpace && !environment.cluster.getDiskBudget().isLow()) {
+        if (awaitsDiskSpace && !environment.diskBudget.isLow()) {
             awaitsDiskSpace = false;
             openStore(true);
         }
         getActiveStore()
                 .ifPresent(store ->
-                        store.reconcileStore(environment.cluster.getMetadata().getSnapshot()));
+                        store.reconcileStore(environment.cluster.metadata().getSnapshot()));
     }
 
     private void closeStore(boolean deleteData) {
@@ -137,7 +137,7 @@ public final class StreamReplica {
                 rebuildStore(e);
             }
         } catch (RuntimeException | Error e) {
-            environment.cluster.reportFatalError(e);
+            environment.onFatalError.accept(e);
         }
     }
 
@@ -162,15 +162,11 @@ public final class StreamReplica {
             throw failure;
         }
         if (!isPurged || getActiveStore().filter(ActiveStore::isAtStart).isEmpty()) {
-            environment
-                    .cluster
-                    .getEventLog()
-                    .recordEvent(
-                            StorageError.REPLICA_DISCARDED,
-                            streamId,
-                            "node=%s deletes its copy and rebuilds it from the log or from peers, which serve reads meanwhile. Cause: %s: %s"
-                                    .formatted(
-                                            environment.cluster.getNodeId(), failure.getCode(), failure.getMessage()));
+            environment.events.recordEvent(
+                    StorageError.REPLICA_DISCARDED,
+                    streamId,
+                    "node=%s deletes its copy and rebuilds it from the log or from peers, which serve reads meanwhile. Cause: %s: %s"
+                            .formatted(environment.cluster.nodeId(), failure.getCode(), failure.getMessage()));
         }
         closeStore(true);
         openStore(!isPurged);

@@ -1,6 +1,8 @@
 package io.sentinelsync.storage.service;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
@@ -47,7 +49,8 @@ public final class PartitionController implements AutoCloseable {
     /** Statistics are not collected atomically, and a node that is being removed can miss a few heartbeats. */
     private static final int INSPECTIONS_BEFORE_LOSS = 5;
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final EventLog events;
     private final Feeds feeds;
     private final int copyCount;
     private final ScheduledExecutorService executor =
@@ -57,15 +60,18 @@ public final class PartitionController implements AutoCloseable {
     private final AtomicInteger underReplicatedCount = new AtomicInteger();
     private long plannedMetadataVersion = -1;
 
-    public static PartitionController start(ClusterContext context, Feeds feeds, StorageSettings settings) {
-        return new PartitionController(context, feeds, settings.copyCount());
+    public static PartitionController start(
+            ClusterClient cluster, EventLog events, MeterRegistry meters, Feeds feeds, StorageSettings settings) {
+        return new PartitionController(cluster, events, meters, feeds, settings.copyCount());
     }
 
-    private PartitionController(ClusterContext context, Feeds feeds, int copyCount) {
-        this.context = context;
+    private PartitionController(
+            ClusterClient cluster, EventLog events, MeterRegistry meters, Feeds feeds, int copyCount) {
+        this.cluster = cluster;
+        this.events = events;
         this.feeds = feeds;
         this.copyCount = copyCount;
-        context.getMeterRegistry().gauge("sentinelsync.storage.underreplicated.partitions", underReplicatedCount);
+        meters.gauge("sentinelsync.storage.underreplicated.partitions", underReplicatedCount);
         scheduleStep(this::planOwners, Duration.ofMillis(100));
         scheduleStep(this::inspectCopies, INSPECTION_INTERVAL);
     }
@@ -80,7 +86,7 @@ public final class PartitionController implements AutoCloseable {
                 executor,
                 () -> {
                     try {
-                        if (context.isCoordinator()) {
+                        if (cluster.metadata().isCoordinator()) {
                             step.run();
                         } else {
                             underReplicatedCount.set(0);
@@ -95,7 +101,7 @@ public final class PartitionController implements AutoCloseable {
     }
 
     private void planOwners() {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         if (metadata.getVersion() == plannedMetadataVersion) {
             return;
         }
@@ -128,7 +134,7 @@ public final class PartitionController implements AutoCloseable {
     }
 
     private void inspectCopies() {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         Map<StreamId, Long> recentIndexes = Map.copyOf(headIndexes);
         headIndexes.clear();
         if (PartitionMap.readFrom(metadata).countMovingPartitions() > 0) {
@@ -139,7 +145,7 @@ public final class PartitionController implements AutoCloseable {
                                 headIndexes.put(stream.id(), head.position().index()));
             }
         }
-        CopyInventory inventory = NodeCalls.collectInventory(context, metadata).join();
+        CopyInventory inventory = NodeCalls.collectInventory(cluster, metadata).join();
         underReplicatedCount.set(inventory.countUnderReplicatedPartitions(copyCount));
         lossCounts
                 .keySet()
@@ -158,16 +164,15 @@ public final class PartitionController implements AutoCloseable {
         }
         var loss = new LostStream(streamId, lostPartitions);
         if (lossCounts.merge(streamId, 1, Integer::sum) >= INSPECTIONS_BEFORE_LOSS
-                && !context.getMetadata().getSnapshot().get(key).equals(Optional.of(loss))) {
-            context.getMetadata()
+                && !cluster.metadata().getSnapshot().get(key).equals(Optional.of(loss))) {
+            cluster.metadata()
                     .update((metadata, changes) -> changes.put(key, loss))
                     .join();
-            context.getEventLog()
-                    .recordEvent(
-                            StorageError.PARTITION_LOST,
-                            streamId,
-                            "No copy of partitionCount=%d remains. The stream is rebuilt from the source under a new ID; tablets keep their data and then download it again."
-                                    .formatted(lostPartitions.size()));
+            events.recordEvent(
+                    StorageError.PARTITION_LOST,
+                    streamId,
+                    "No copy of partitionCount=%d remains. The stream is rebuilt from the source under a new ID; tablets keep their data and then download it again."
+                            .formatted(lostPartitions.size()));
         }
     }
 
@@ -177,7 +182,7 @@ public final class PartitionController implements AutoCloseable {
         if (newMap.version() == oldMap.version()) {
             return;
         }
-        MetadataSnapshot result = context.getMetadata()
+        MetadataSnapshot result = cluster.metadata()
                 .update((metadata, changes) -> {
                     if (PartitionMap.readFrom(metadata).version() == oldMap.version()
                             && metadata.list(StreamRecord.TABLE).equals(basis.list(StreamRecord.TABLE))) {
@@ -187,21 +192,20 @@ public final class PartitionController implements AutoCloseable {
                 .join();
         if (PartitionMap.readFrom(result).equals(newMap)
                 && newMap.countMovingPartitions() > oldMap.countMovingPartitions()) {
-            context.getEventLog()
-                    .recordEvent(
-                            StorageError.PARTITIONS_REASSIGNED,
-                            null,
-                            "partitionCount=%d move to other storage nodes in map version=%d."
-                                    .formatted(newMap.countMovingPartitions(), newMap.version()));
+            events.recordEvent(
+                    StorageError.PARTITIONS_REASSIGNED,
+                    null,
+                    "partitionCount=%d move to other storage nodes in map version=%d."
+                            .formatted(newMap.countMovingPartitions(), newMap.version()));
         }
     }
 
     /** Skips the round trip to the metadata group if {@code updater} changes nothing in the local snapshot. */
     private void updateIfNeeded(BiConsumer<MetadataSnapshot, MetadataChanges> updater) {
         var changes = new MetadataChanges();
-        updater.accept(context.getMetadata().getSnapshot(), changes);
+        updater.accept(cluster.metadata().getSnapshot(), changes);
         if (!changes.isEmpty()) {
-            context.getMetadata().update(updater).join();
+            cluster.metadata().update(updater).join();
         }
     }
 }

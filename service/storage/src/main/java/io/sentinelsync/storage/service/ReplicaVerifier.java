@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -52,13 +52,13 @@ public final class ReplicaVerifier {
 
     private record RowIdentity(String bucket, RowKey key) {}
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
     private final Feeds feeds;
     private final StreamId streamId;
     private final Listener listener;
 
-    public ReplicaVerifier(ClusterContext context, Feeds feeds, StreamId streamId, Listener listener) {
-        this.context = context;
+    public ReplicaVerifier(ClusterClient cluster, Feeds feeds, StreamId streamId, Listener listener) {
+        this.cluster = cluster;
         this.feeds = feeds;
         this.streamId = streamId;
         this.listener = listener;
@@ -107,11 +107,11 @@ public final class ReplicaVerifier {
                     0);
             var calls = Maps.toMap(
                     getAssignment(cursor.partition()).listNodes().stream()
-                            .filter(context.getLiveness()::isAlive)
+                            .filter(cluster.liveness()::isAlive)
                             .toList(),
                     nodeId -> NodeCalls.callNode(
-                            context.getRpc(),
-                            context.getMetadata().getSnapshot(),
+                            cluster.rpc(),
+                            cluster.metadata().getSnapshot(),
                             nodeId,
                             StorageMethods.LIST_ROWS,
                             request,
@@ -179,7 +179,7 @@ public final class ReplicaVerifier {
     }
 
     private PartitionMap.Assignment getAssignment(int partition) {
-        return PartitionMap.readFrom(context.getMetadata().getSnapshot())
+        return PartitionMap.readFrom(cluster.metadata().getSnapshot())
                 .assignments()
                 .get(partition);
     }

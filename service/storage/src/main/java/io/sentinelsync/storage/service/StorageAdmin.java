@@ -1,6 +1,6 @@
 package io.sentinelsync.storage.service;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.ServiceException;
@@ -22,21 +22,21 @@ public final class StorageAdmin {
     private static final int FLOOR_POLL_COUNT = 100;
     private static final long FLOOR_POLL_MILLIS = 100;
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
     private final Feeds feeds;
     private final int copyCount;
 
-    public StorageAdmin(ClusterContext context, Feeds feeds, StorageSettings settings) {
-        this.context = context;
+    public StorageAdmin(ClusterClient cluster, Feeds feeds, StorageSettings settings) {
+        this.cluster = cluster;
         this.feeds = feeds;
         copyCount = settings.copyCount();
     }
 
     /** Never fails: a node that does not answer within two seconds is left out. */
     public CompletableFuture<StorageStatus> readStatus() {
-        MetadataSnapshot metadata = context.getMetadata().getSnapshot();
+        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
         PartitionMap map = PartitionMap.readFrom(metadata);
-        return NodeCalls.collectInventory(context, metadata)
+        return NodeCalls.collectInventory(cluster, metadata)
                 .thenApply(inventory -> new StorageStatus(
                         inventory.statistics().values().stream()
                                 .map(node -> summarizeNode(node, map))
@@ -53,7 +53,7 @@ public final class StorageAdmin {
     public CompletableFuture<Long> expireHistory(StreamId streamId) {
         MetadataKey<ResumeFloor> key = ResumeFloor.TABLE.getKey(streamId);
         return feeds.readLatestHead(streamId)
-                .thenCompose(head -> context.getMetadata()
+                .thenCompose(head -> cluster.metadata()
                         .update((metadata, changes) -> {
                             if (metadata.get(key).map(ResumeFloor::checkpointId).orElse(0L) < head.checkpointId()) {
                                 changes.put(key, new ResumeFloor(streamId, head.checkpointId()));
@@ -63,7 +63,7 @@ public final class StorageAdmin {
     }
 
     private CompletableFuture<Long> awaitFloor(StreamId streamId, long floorOpId, int remainingPollCount) {
-        return NodeCalls.collectInventory(context, context.getMetadata().getSnapshot())
+        return NodeCalls.collectInventory(cluster, cluster.metadata().getSnapshot())
                 .thenComposeAsync(
                         inventory -> {
                             boolean isPending = inventory.statistics().values().stream()

@@ -1,6 +1,6 @@
 package io.sentinelsync.storage.service;
 
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketReader;
@@ -22,8 +22,8 @@ public final class StorageClient implements BucketReader {
 
     private final ReplicaRouter router;
 
-    public StorageClient(ClusterContext context) {
-        router = new ReplicaRouter(context);
+    public StorageClient(ClusterClient cluster) {
+        router = new ReplicaRouter(cluster);
     }
 
     @Override

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import io.micrometer.core.instrument.Gauge;
-import io.sentinelsync.cluster.ClusterContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
@@ -34,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -44,7 +49,8 @@ public final class StorageService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StorageService.class);
     private static final String DIRECTORY_PREFIX = "buckets-";
 
-    private final ClusterContext context;
+    private final ClusterClient cluster;
+    private final MeterRegistry meters;
     private final Path directory;
     private final ReplicaEnvironment environment;
     private final RequestHandlers handlers;
@@ -56,32 +62,52 @@ public final class StorageService implements AutoCloseable {
     private boolean closed;
 
     public static StorageService start(
-            ClusterContext context, Feeds feeds, RocksResources resources, StorageSettings settings) {
-        return new StorageService(context, feeds, resources, settings);
+            ClusterClient cluster,
+            EventLog events,
+            MeterRegistry meters,
+            DiskBudget diskBudget,
+            BackgroundBudget backgroundBudget,
+            Consumer<Throwable> onFatalError,
+            Feeds feeds,
+            RocksResources resources,
+            StorageSettings settings) {
+        return new StorageService(
+                cluster, events, meters, diskBudget, backgroundBudget, onFatalError, feeds, resources, settings);
     }
 
-    private StorageService(ClusterContext context, Feeds feeds, RocksResources resources, StorageSettings settings) {
-        this.context = context;
+    private StorageService(
+            ClusterClient cluster,
+            EventLog events,
+            MeterRegistry meters,
+            DiskBudget diskBudget,
+            BackgroundBudget backgroundBudget,
+            Consumer<Throwable> onFatalError,
+            Feeds feeds,
+            RocksResources resources,
+            StorageSettings settings) {
+        this.cluster = cluster;
+        this.meters = meters;
         directory = settings.directory();
-        environment = new ReplicaEnvironment(context, feeds, resources, settings);
+        environment = new ReplicaEnvironment(
+                cluster, events, meters, diskBudget, backgroundBudget, onFatalError, feeds, resources, settings);
         handlers = new RequestHandlers(environment, streamId -> Optional.ofNullable(replicas.get(streamId)));
-        deleteOrphanedStores(context.getMetadata().getSnapshot());
-        context.getRpc()
+        deleteOrphanedStores(cluster.metadata().getSnapshot());
+        cluster.rpc()
                 .register(
                         StorageMethods.GET_STATISTICS,
                         request -> CompletableFuture.supplyAsync(this::getStatistics, statisticsExecutor));
         registerGauge("disk.bytes", ReplicaStatistics::diskBytes);
         registerGauge("resume.bytes", ReplicaStatistics::resumeDataBytes);
         registerGauge("missing.partitions", ReplicaStatistics::missingPartitionCount);
-        subscription = context.getMetadata().subscribe(this::updateReplicas);
+        subscription = cluster.metadata().subscribe(this::updateReplicas);
     }
 
     /** Returns this node's statistics; {@link StorageAdmin#readStatus} gives those of the cluster. */
     public NodeStatistics getStatistics() {
         long mapVersion =
-                PartitionMap.readFrom(context.getMetadata().getSnapshot()).version();
+                PartitionMap.readFrom(cluster.metadata().getSnapshot()).version();
         return new NodeStatistics(
-                context.getNodeId(),
+                cluster.nodeId(),
                 mapVersion,
                 replicas.values().stream()
                         .flatMap(replica -> replica.getStatistics().stream())
@@ -159,6 +185,6 @@ public final class StorageService implements AutoCloseable {
                         () -> getStatistics().replicas().stream()
                                 .mapToLong(value)
                                 .sum())
-                .register(context.getMeterRegistry());
+                .register(meters);
     }
 }

@@ -2,7 +2,7 @@ package io.sentinelsync.stream.feed;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
@@ -12,6 +12,7 @@ import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
@@ -75,23 +76,22 @@ public final class FeedClient implements Feeds, AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    public static FeedClient start(ClusterContext context) {
+    public static FeedClient start(ClusterClient cluster, RaftHost raftHost, MeterRegistry meters, TraceLog trace) {
         var client = new FeedClient(
-                context.getNodeId(),
-                context.getRpc(),
-                () -> context.getMetadata().getSnapshot().getFeatureLevel(),
-                streamId -> context.getMetadata()
+                cluster.nodeId(),
+                cluster.rpc(),
+                () -> cluster.metadata().getSnapshot().getFeatureLevel(),
+                streamId -> cluster.metadata()
                         .getSnapshot()
                         .get(StreamPlacement.TABLE.getKey(streamId))
                         .map(placement -> placement.members().stream()
                                 .map(Member::address)
                                 .toList())
                         .orElse(List.of()),
-                context.getMeterRegistry(),
-                context.getTraceLog());
-        context.getRaftHost()
-                .addWitness(
-                        groupId -> client.getSeenIndex(new StreamId(groupId)).get());
+                meters,
+                trace);
+        raftHost.addWitness(
+                groupId -> client.getSeenIndex(new StreamId(groupId)).get());
         return client;
     }
 

@@ -2,7 +2,7 @@ package io.sentinelsync.stream.feed;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.sentinelsync.cluster.ClusterContext;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -88,20 +88,20 @@ public final class FeedServer implements AutoCloseable {
     }
 
     /** Divides its budget by the number of streams in the cluster, all of which each storage node reads. */
-    public static FeedServer start(ClusterContext context) {
+    public static FeedServer start(ClusterClient cluster, MeterRegistry meters) {
         long cacheBytes = MemoryBudget.FEEDS.getBytes();
         return new FeedServer(
-                context.getNodeId(),
-                context.getRpc(),
-                () -> context.getMetadata().getSnapshot().getFeatureLevel(),
+                cluster.nodeId(),
+                cluster.rpc(),
+                () -> cluster.metadata().getSnapshot().getFeatureLevel(),
                 () -> cacheBytes
                         / Math.max(
                                 1,
-                                context.getMetadata()
+                                cluster.metadata()
                                         .getSnapshot()
                                         .list(StreamRecord.TABLE)
                                         .size()),
-                context.getMeterRegistry());
+                meters);
     }
 
     /** Starts serving {@code source}, whose methods can be called from now on. */
