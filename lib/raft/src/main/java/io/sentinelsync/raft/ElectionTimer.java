@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import java.io.IOException;
@@ -36,7 +37,11 @@ final class ElectionTimer {
     private volatile @Nullable Leader lastLeader;
 
     private final AtomicInteger silentTicks = new AtomicInteger();
+
+    @GuardedBy("this")
     private int deferredUntilTick;
+
+    @GuardedBy("this")
     private int wonUntilTick;
 
     ElectionTimer(RatisMember member, RatisTransport transport) {

@@ -1,6 +1,7 @@
 package io.sentinelsync.raft;
 
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.DurableFiles;
 import io.sentinelsync.core.ServiceException;
@@ -17,7 +18,11 @@ final class SnapshotReceiver {
     private static final int CHUNKS_PER_SYNC = 16;
 
     private final Path directory;
+
+    @GuardedBy("this")
     private long transferId;
+
+    @GuardedBy("this")
     private int chunkCount;
 
     SnapshotReceiver(LogDirectory logDirectory) {
@@ -58,6 +63,7 @@ final class SnapshotReceiver {
         Directories.deleteIfExists(directory);
     }
 
+    @GuardedBy("this")
     private void checkSequence(long id, int sequence) throws IOException {
         if (sequence == 0) {
             Directories.deleteIfExists(directory);

@@ -2,6 +2,7 @@ package io.sentinelsync.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,9 +45,17 @@ final class StateMachineAdapter extends BaseStateMachine {
     private volatile long announcedTerm = NOT_LEADING;
     private volatile boolean suspended;
     private volatile long appliedIndex;
+
+    @GuardedBy("this")
     private long stateIndex;
+
+    @GuardedBy("this")
     private EntryId lastCompleteEntry;
+
+    @GuardedBy("this")
     private LogEntryProto configuration;
+
+    @GuardedBy("this")
     private boolean detached;
 
     StateMachineAdapter(RatisMember member, GroupContext group, EntryId appliedEntry, long stateIndex)
