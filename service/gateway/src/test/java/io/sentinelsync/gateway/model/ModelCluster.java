@@ -20,11 +20,13 @@ import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.feed.BucketFeed;
 import io.sentinelsync.stream.feed.BucketListener;
 import io.sentinelsync.stream.feed.Feeds;
+import io.sentinelsync.stream.feed.InMemoryBucketFeed;
 import io.sentinelsync.stream.feed.PartitionFeed;
 import io.sentinelsync.stream.feed.PartitionListener;
 import io.sentinelsync.stream.feed.StorageProgress;
@@ -56,7 +58,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private final Random random;
     private final Map<StreamId, ModelStream> streams = new LinkedHashMap<>();
     private final Set<StreamId> streamsWithoutQuorum = new HashSet<>();
-    private final List<ModelFeed> feeds = new ArrayList<>();
+    private final List<InMemoryBucketFeed> feeds = new ArrayList<>();
     private final List<Consumer<MetadataSnapshot>> listeners = new CopyOnWriteArrayList<>();
     private final Map<Long, Long> requestedUserKeysByNonce = new LinkedHashMap<>();
     private final Multiset<String> pageReadsByBucket = HashMultiset.create();
@@ -137,7 +139,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     public synchronized void notifyFeeds() {
-        feeds.forEach(ModelFeed::scheduleStep);
+        feeds.forEach(InMemoryBucketFeed::signalEntries);
     }
 
     public synchronized void removeQuorum(ModelStream stream) {
@@ -201,9 +203,34 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
 
     @Override
     public synchronized BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
-        var feed = new ModelFeed(this, streams.get(streamId), executor, listener);
+        var environment = new InMemoryBucketFeed.Environment() {
+            @Override
+            public List<FeedEntry> getLog() {
+                return streams.get(streamId).log;
+            }
+
+            @Override
+            public void scheduleStep(Runnable step) {
+                network.execute(() -> executor.execute(() -> {
+                    synchronized (ModelCluster.this) {
+                        step.run();
+                    }
+                }));
+            }
+
+            @Override
+            public boolean drawFault() {
+                return ModelCluster.this.drawFault();
+            }
+
+            @Override
+            public boolean isReachable() {
+                return isReachable;
+            }
+        };
+        var feed = new InMemoryBucketFeed(streamId, environment, random, listener);
         feeds.add(feed);
-        feed.scheduleStep();
+        feed.signalEntries();
         return feed;
     }
 
@@ -298,18 +325,6 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     @Override
     public void reportDamage(long epoch, String reason) {
         throw new UnsupportedOperationException();
-    }
-
-    boolean isReachable() {
-        return isReachable;
-    }
-
-    Executor getNetwork() {
-        return network;
-    }
-
-    Random getRandom() {
-        return random;
     }
 
     synchronized boolean drawFault() {

@@ -170,11 +170,7 @@ final class BucketFanOut implements AutoCloseable {
         subscriptions.put(request.filter().subscriptionId(), subscription);
         index.addSubscription(subscription);
         hasSubscriptions = true;
-        if (request.after() == null) {
-            subscription.sendGap(publisher.getHead());
-        } else {
-            subscription.flushEntries();
-        }
+        subscription.sendFirstMessage(publisher.getHead());
         isDeliveryDue.set(true);
     }
 

@@ -1,7 +1,5 @@
 package io.sentinelsync.stream.feed;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.PeriodicTasks;
@@ -15,17 +13,10 @@ import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.stream.feed.FeedProtocol.Open;
 import io.sentinelsync.stream.feed.FeedProtocol.Push;
-import io.sentinelsync.stream.feed.FeedProtocol.Update;
 import io.sentinelsync.stream.feed.MemberLocator.LocatedMember;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
@@ -74,17 +65,10 @@ final class BucketFeedClient implements BucketFeed {
     private final Timer stageTimer;
     private final TraceLog trace;
     private final ScheduledFuture<?> timer;
-    private final Set<String> buckets = new HashSet<>();
-    private final Set<String> changedBuckets = new LinkedHashSet<>();
-
-    private final Multiset<Long> userKeys = HashMultiset.create();
-    private final Set<Long> changedUserKeys = new LinkedHashSet<>();
-    /** The filter version that adds each unacknowledged bucket, in ascending order. */
-    private final Map<String, Long> unacknowledged = new LinkedHashMap<>();
+    private final BucketFilter filter;
 
     private @Nullable Session session;
     private @Nullable StreamHead head;
-    private long filterVersion;
     private boolean isLocating;
     private boolean isUpdateScheduled;
 
@@ -113,6 +97,7 @@ final class BucketFeedClient implements BucketFeed {
         this.executor = executor;
         this.listener = listener;
         this.stageTimer = stageTimer;
+        filter = new BucketFilter(streamId, this::scheduleUpdate);
         timer = PeriodicTasks.scheduleAligned(
                 rpc.getEventLoops(), () -> executor.execute(this::handleTick), FeedProtocol.HEARTBEAT_INTERVAL);
         executor.execute(this::handleTick);
@@ -120,37 +105,22 @@ final class BucketFeedClient implements BucketFeed {
 
     @Override
     public void addBuckets(Collection<String> added) {
-        for (String bucket : added) {
-            if (buckets.add(bucket)) {
-                unacknowledged.put(bucket, filterVersion + 1);
-                recordChange(changedBuckets, bucket);
-            }
-        }
+        filter.addBuckets(added);
     }
 
     @Override
     public void removeBuckets(Collection<String> removed) {
-        for (String bucket : removed) {
-            if (buckets.remove(bucket)) {
-                unacknowledged.remove(bucket);
-                recordChange(changedBuckets, bucket);
-            }
-        }
+        filter.removeBuckets(removed);
     }
 
     @Override
     public void prioritizeUser(long userKey) {
-        if (userKeys.add(userKey, 1) == 0) {
-            recordChange(changedUserKeys, userKey);
-        }
+        filter.prioritizeUser(userKey);
     }
 
     @Override
     public void releaseUser(long userKey) {
-        if (userKeys.remove(userKey, 1) == 1) {
-            // Sent with the next renewal of the lease.
-            changedUserKeys.add(userKey);
-        }
+        filter.releaseUser(userKey);
     }
 
     @Override
@@ -165,8 +135,7 @@ final class BucketFeedClient implements BucketFeed {
         executor.execute(this::closeSession);
     }
 
-    private <T> void recordChange(Set<T> changes, T element) {
-        changes.add(element);
+    private void scheduleUpdate() {
         if (!isUpdateScheduled) {
             isUpdateScheduled = true;
             executor.execute(this::sendUpdate);
@@ -218,18 +187,7 @@ final class BucketFeedClient implements BucketFeed {
             opened.receivedAtNanos = receivedAtNanos;
             executor.execute(() -> handlePush(opened, push, receivedAtNanos));
         });
-        changedBuckets.clear();
-        changedUserKeys.clear();
-        var filter = new Update(
-                streamId,
-                opened.subscriptionId,
-                ++filterVersion,
-                0,
-                List.copyOf(buckets),
-                List.of(),
-                List.copyOf(userKeys.elementSet()),
-                List.of());
-        callMember(opened, FeedProtocol.OPEN, new Open(filter, rpc.getAddress(), head));
+        callMember(opened, FeedProtocol.OPEN, new Open(filter.takeAll(opened.subscriptionId), rpc.getAddress(), head));
     }
 
     private void closeSession() {
@@ -245,31 +203,9 @@ final class BucketFeedClient implements BucketFeed {
         if (current == null) {
             return;
         }
-        List<String> added = new ArrayList<>();
-        List<String> removed = new ArrayList<>();
-        if (!changedBuckets.isEmpty()) {
-            filterVersion++;
-            changedBuckets.forEach(bucket -> (buckets.contains(bucket) ? added : removed).add(bucket));
-            changedBuckets.clear();
-        }
-        List<Long> addedUserKeys = new ArrayList<>();
-        List<Long> removedUserKeys = new ArrayList<>();
-        changedUserKeys.forEach(userKey -> (userKeys.contains(userKey) ? addedUserKeys : removedUserKeys).add(userKey));
-        changedUserKeys.clear();
         current.updatedAtNanos = System.nanoTime();
         current.reportedBytes = current.consumedBytes;
-        callMember(
-                current,
-                FeedProtocol.UPDATE,
-                new Update(
-                        streamId,
-                        current.subscriptionId,
-                        filterVersion,
-                        current.consumedBytes,
-                        added,
-                        removed,
-                        addedUserKeys,
-                        removedUserKeys));
+        callMember(current, FeedProtocol.UPDATE, filter.takeChanges(current.subscriptionId, current.consumedBytes));
     }
 
     private <Q> void callMember(Session target, RpcMethod<Q, Boolean> method, Q request) {
@@ -310,36 +246,17 @@ final class BucketFeedClient implements BucketFeed {
         head = newHead;
         seenIndex.accumulateAndGet(newHead.position().index(), Math::max);
         for (ObservedRequest request : push.entry().requests()) {
-            if (userKeys.contains(request.userKey())) {
+            if (filter.isPrioritized(request.userKey())) {
                 trace.recordEvent(TracePoint.NOTIFIED, request.nonce(), request.checkpointId());
             }
         }
-        if (push.isGap()) {
-            listener.onGap(newHead);
-        } else {
-            listener.onEntry(push.entry());
-        }
+        filter.deliverPush(push, listener);
         if (!push.entry().requests().isEmpty()) {
             // Clocks of different nodes are not comparable, so half of the last round trip estimates the transit time.
             stageTimer.record(sender.roundTripNanos / 2 + System.nanoTime() - receivedAtNanos, TimeUnit.NANOSECONDS);
         }
-        acknowledgeBuckets(push.filterVersion(), newHead);
         if (sender.consumedBytes - sender.reportedBytes > FeedProtocol.WINDOW_BYTES / 4) {
             sendUpdate();
-        }
-    }
-
-    private void acknowledgeBuckets(long appliedFilterVersion, StreamHead at) {
-        if (unacknowledged.isEmpty()) {
-            return;
-        }
-        List<String> acknowledged = unacknowledged.entrySet().stream()
-                .takeWhile(bucket -> bucket.getValue() <= appliedFilterVersion)
-                .map(Map.Entry::getKey)
-                .toList();
-        if (!acknowledged.isEmpty()) {
-            acknowledged.forEach(unacknowledged::remove);
-            listener.onSubscribed(acknowledged, at);
         }
     }
 }

@@ -37,6 +37,7 @@ final class BucketSubscription {
 
     private final long subscriptionId;
     private final Address subscriber;
+    private final boolean isResumed;
     private final Set<String> buckets;
     private final Function<LogPosition, MemberRole> roleAtPosition;
     private final Consumer<Push> sender;
@@ -63,6 +64,7 @@ final class BucketSubscription {
             Open request, Function<LogPosition, MemberRole> roleAtPosition, Consumer<Push> sender, long nowNanos) {
         this.subscriptionId = request.filter().subscriptionId();
         this.subscriber = request.subscriber();
+        this.isResumed = request.after() != null;
         this.buckets = new HashSet<>(request.filter().added());
         this.filterVersion = request.filter().filterVersion();
         this.cursor = requireNonNullElse(request.after(), StreamHead.INITIAL);
@@ -151,6 +153,15 @@ final class BucketSubscription {
                 && !hasPrioritizedRequest(entry.requests());
         if (hasPendingEntry && !canWait) {
             flushEntries();
+        }
+    }
+
+    /** A subscriber without a position starts at {@code head}. */
+    void sendFirstMessage(StreamHead head) {
+        if (isResumed) {
+            flushEntries();
+        } else {
+            sendGap(head);
         }
     }
 
