@@ -1,29 +1,24 @@
 package io.sentinelsync.simulation;
 
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.leader.ProtocolDriver;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
-import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.replicator.protocol.ChunkComparison;
-import io.sentinelsync.replicator.protocol.ChunkDigest;
-import io.sentinelsync.replicator.protocol.ChunkRequest;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedDocument;
 import io.sentinelsync.replicator.protocol.KeyProbe;
 import io.sentinelsync.replicator.protocol.RulesChange;
-import io.sentinelsync.replicator.protocol.StreamEffects;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
-import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceException;
@@ -42,7 +37,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs the production {@link StreamProtocol}, with its effects on the model source and log. */
-final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
+final class ModelLeader extends ProtocolDriver implements CursorRouter.DirectSource {
     final StreamProtocol protocol;
 
     private final Simulation simulation;
@@ -148,11 +143,6 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     }
 
     @Override
-    public ServiceException rejectCursor(SentinelId position, ServiceException cause) {
-        return router.rejectCursor(position, cause);
-    }
-
-    @Override
     public void closeCursor() {
         currentCursorId = 0;
         if (routedCursor != null) {
@@ -196,32 +186,6 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     }
 
     @Override
-    public void readChunk(long scanId, ChunkRequest request) {
-        reportOutcome(
-                scans.readChunk(request),
-                (digest, nowNanos) -> protocol.onChunkRead(scanId, digest.orElse(null), nowNanos),
-                (failure, nowNanos) -> protocol.onChunkFailed(scanId, failure, nowNanos));
-    }
-
-    @Override
-    public void compareChunk(long scanId, ChunkComparison comparison) {
-        reportOutcome(
-                scans.compareChunk(comparison),
-                (page, nowNanos) -> protocol.onChunkCompared(scanId, introduceDefect(page), nowNanos),
-                (failure, nowNanos) -> protocol.onChunkFailed(scanId, failure, nowNanos));
-    }
-
-    @Override
-    public void releaseChunk(ChunkDigest digest) {
-        scans.releaseChunk(digest);
-    }
-
-    @Override
-    public void avoidWorker(NodeId worker) {
-        scans.avoidWorker(worker);
-    }
-
-    @Override
     public boolean hasFeatureLevel2() {
         return simulation.sharesScans;
     }
@@ -247,6 +211,21 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
         stream.checker.checkCheckpointFollows(electedAtSequence);
     }
 
+    @Override
+    protected StreamProtocol getProtocol() {
+        return protocol;
+    }
+
+    @Override
+    protected CursorRouter getRouter() {
+        return router;
+    }
+
+    @Override
+    protected ScanClient getScans() {
+        return scans;
+    }
+
     private Duration drawProbeDelay() {
         return Duration.ofMillis(probeRandom.nextInt(probeRandom.nextInt(10) == 0 ? 400 : 4));
     }
@@ -268,8 +247,7 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
         }
         protocol.onTimer(nowNanos);
         if (!simulation.spools.isEmpty() && loop.drawChance(0.1)) {
-            ResumePosition committed = stream.getProgress().position();
-            router.reportPosition(committed == null ? null : committed.sentinel());
+            reportPosition(stream.getProgress());
         }
         loop.scheduleTask(StreamProtocol.TIMER_PERIOD, () -> runOnLeader(this::handlePeriodicTimer));
     }
@@ -339,13 +317,14 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
                 : event;
     }
 
-    private ChunkComparison.Page introduceDefect(ChunkComparison.Page page) {
-        if (simulation.defect != Defect.COMPARISON_IGNORES_HASHES) {
-            return page;
+    @SuppressWarnings("unchecked") // Only a page is replaced, by another page.
+    private <T> T introduceDefectInResult(T result) {
+        if (simulation.defect != Defect.COMPARISON_IGNORES_HASHES || !(result instanceof ChunkComparison.Page page)) {
+            return result;
         }
         List<ChunkComparison.Difference> differences = new ArrayList<>(page.differences());
         differences.removeIf(difference -> difference.previous() != null && difference.current() != null);
-        return new ChunkComparison.Page(differences, page.end());
+        return (T) new ChunkComparison.Page(differences, page.end());
     }
 
     private Bytes introduceDefect(LogEntry entry) {
@@ -373,12 +352,13 @@ final class ModelLeader implements StreamEffects, CursorRouter.DirectSource {
     }
 
     /** The delay lets entries commit between the prefetch of a batch and its delivery. */
-    private <T> void reportOutcome(
+    @Override
+    protected <T> void reportOutcome(
             CompletableFuture<T> result, ObjLongConsumer<T> onSuccess, ObjLongConsumer<Throwable> onFailure) {
         result.whenComplete((value, failure) ->
                 process.scheduleTask(loop.drawDuration(2).toNanos(), () -> {
                     if (failure == null) {
-                        onSuccess.accept(value, loop.getNanos());
+                        onSuccess.accept(introduceDefectInResult(value), loop.getNanos());
                     } else if (ServiceException.unwrapFailure(failure) instanceof ServiceException cause) {
                         onFailure.accept(cause, loop.getNanos());
                     } else {

@@ -9,7 +9,6 @@ import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
-import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -22,21 +21,15 @@ import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.log.Reason;
-import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.replicator.log.StreamStateMachine;
-import io.sentinelsync.replicator.protocol.ChunkComparison;
-import io.sentinelsync.replicator.protocol.ChunkDigest;
-import io.sentinelsync.replicator.protocol.ChunkRequest;
 import io.sentinelsync.replicator.protocol.KeyProbe;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
-import io.sentinelsync.replicator.protocol.StreamEffects;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
-import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.stream.ObservedRequest;
 import java.security.SecureRandom;
@@ -56,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * Runs a {@link StreamProtocol} for one term and performs its effects. This object's monitor serializes the calls, which
  * come from the fetch thread and from the stream's executor, never from an I/O thread.
  */
-public final class StreamLeader implements StreamEffects, AutoCloseable {
+public final class StreamLeader extends ProtocolDriver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StreamLeader.class);
     private static final int TIMERS_PER_POSITION_REPORT = 10;
 
@@ -183,11 +176,6 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     }
 
     @Override
-    public @Nullable ServiceException rejectCursor(@Nullable SentinelId position, ServiceException cause) {
-        return router.rejectCursor(position, cause);
-    }
-
-    @Override
     public synchronized void closeCursor() {
         if (fetcher != null) {
             fetcher.stop();
@@ -227,32 +215,6 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     }
 
     @Override
-    public void readChunk(long scanId, ChunkRequest request) {
-        reportOutcome(
-                scans.readChunk(request),
-                (digest, nowNanos) -> protocol.onChunkRead(scanId, digest.orElse(null), nowNanos),
-                (failure, nowNanos) -> protocol.onChunkFailed(scanId, failure, nowNanos));
-    }
-
-    @Override
-    public void compareChunk(long scanId, ChunkComparison comparison) {
-        reportOutcome(
-                scans.compareChunk(comparison),
-                (page, nowNanos) -> protocol.onChunkCompared(scanId, page, nowNanos),
-                (failure, nowNanos) -> protocol.onChunkFailed(scanId, failure, nowNanos));
-    }
-
-    @Override
-    public void releaseChunk(ChunkDigest digest) {
-        scans.releaseChunk(digest);
-    }
-
-    @Override
-    public void avoidWorker(NodeId worker) {
-        scans.avoidWorker(worker);
-    }
-
-    @Override
     public boolean hasFeatureLevel2() {
         return context.scans().sharesScans();
     }
@@ -289,6 +251,21 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
     @Override
     public void confirmRecovery() {
         log.markRecoveryVerified();
+    }
+
+    @Override
+    protected StreamProtocol getProtocol() {
+        return protocol;
+    }
+
+    @Override
+    protected CursorRouter getRouter() {
+        return router;
+    }
+
+    @Override
+    protected ScanClient getScans() {
+        return scans;
     }
 
     IndexOverlay.Prefetch openPrefetch() {
@@ -335,8 +312,7 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         protocol.onTimer(nowNanos);
         health = protocol.getHealth(nowNanos);
         if (timerCount++ % TIMERS_PER_POSITION_REPORT == 0) {
-            ResumePosition committed = stateMachine.getState().progress().position();
-            router.reportPosition(committed == null || protocol.isRetired() ? null : committed.sentinel());
+            reportPosition(stateMachine.getState().progress());
         }
         // A pause for storage ends without a commit, so the fetch thread must check its capacity again.
         notifyAll();
@@ -351,7 +327,8 @@ public final class StreamLeader implements StreamEffects, AutoCloseable {
         notifyAll();
     }
 
-    private <T> void reportOutcome(
+    @Override
+    protected <T> void reportOutcome(
             CompletableFuture<T> future, ObjLongConsumer<T> onSuccess, ObjLongConsumer<Throwable> onFailure) {
         future.whenCompleteAsync(
                 (value, failure) -> callProtocol((unused, nowNanos) -> {

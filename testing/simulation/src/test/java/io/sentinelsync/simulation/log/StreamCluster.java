@@ -214,13 +214,16 @@ final class StreamCluster implements AutoCloseable {
         long seed = random.nextLong();
         var started = new CompletableFuture<StreamNode>();
         nodes.put(index, started);
-        DaemonThreads.createFactory("start-n" + index).newThread(() -> {
-            try {
-                started.complete(new StreamNode(settings.get(index), rpcSettings.get(index), history, defect, seed));
-            } catch (IOException | RuntimeException e) {
-                started.completeExceptionally(e);
-            }
-        }).start();
+        DaemonThreads.createFactory("start-n" + index)
+                .newThread(() -> {
+                    try {
+                        started.complete(
+                                new StreamNode(settings.get(index), rpcSettings.get(index), history, defect, seed));
+                    } catch (IOException | RuntimeException e) {
+                        started.completeExceptionally(e);
+                    }
+                })
+                .start();
     }
 
     private Optional<StreamNode> findNode(int index) {

@@ -19,7 +19,6 @@ import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.log.LogFeedSource;
 import io.sentinelsync.replicator.log.LogRetention;
 import io.sentinelsync.replicator.log.StreamStateMachine;
-import io.sentinelsync.storage.protocol.ReadRequest;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
@@ -28,6 +27,7 @@ import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.storage.StorageSettings;
+import io.sentinelsync.storage.protocol.ReadRequest;
 import io.sentinelsync.storage.protocol.StorageMethods;
 import io.sentinelsync.storage.service.PartitionController;
 import io.sentinelsync.storage.service.StorageClient;
@@ -72,7 +72,8 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
 
     /** Blocks until the node has joined the cluster. */
     StreamNode(
-            ClusterSettings settings, RpcSettings rpcSettings, CommitHistory history, PlantedDefect defect, long seed) throws IOException {
+            ClusterSettings settings, RpcSettings rpcSettings, CommitHistory history, PlantedDefect defect, long seed)
+            throws IOException {
         this.history = history;
         this.defect = defect;
         RocksResources rocks = addService(new RocksResources(32 << 20));

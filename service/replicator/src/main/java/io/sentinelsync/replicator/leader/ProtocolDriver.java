@@ -1,0 +1,70 @@
+package io.sentinelsync.replicator.leader;
+
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.ingest.protocol.CursorRouter;
+import io.sentinelsync.replicator.log.ResumePosition;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.replicator.protocol.ChunkComparison;
+import io.sentinelsync.replicator.protocol.ChunkDigest;
+import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.protocol.StreamEffects;
+import io.sentinelsync.replicator.protocol.StreamProtocol;
+import io.sentinelsync.replicator.scan.ScanClient;
+import io.sentinelsync.sentinel.SentinelId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a leader that needs no thread or clock: it passes the protocol's requests to the spools and the scan workers,
+ * and their results back. {@link StreamLeader} and the simulations' leader both run it.
+ */
+public abstract class ProtocolDriver implements StreamEffects {
+    protected abstract StreamProtocol getProtocol();
+
+    protected abstract CursorRouter getRouter();
+
+    protected abstract ScanClient getScans();
+
+    /** Calls one of the consumers later, in order with the protocol's other inputs, with the time in nanoseconds. */
+    protected abstract <T> void reportOutcome(
+            CompletableFuture<T> future, ObjLongConsumer<T> onSuccess, ObjLongConsumer<Throwable> onFailure);
+
+    @Override
+    public final @Nullable ServiceException rejectCursor(@Nullable SentinelId position, ServiceException cause) {
+        return getRouter().rejectCursor(position, cause);
+    }
+
+    @Override
+    public final void readChunk(long scanId, ChunkRequest request) {
+        reportOutcome(
+                getScans().readChunk(request),
+                (digest, nowNanos) -> getProtocol().onChunkRead(scanId, digest.orElse(null), nowNanos),
+                (failure, nowNanos) -> getProtocol().onChunkFailed(scanId, failure, nowNanos));
+    }
+
+    @Override
+    public final void compareChunk(long scanId, ChunkComparison comparison) {
+        reportOutcome(
+                getScans().compareChunk(comparison),
+                (page, nowNanos) -> getProtocol().onChunkCompared(scanId, page, nowNanos),
+                (failure, nowNanos) -> getProtocol().onChunkFailed(scanId, failure, nowNanos));
+    }
+
+    @Override
+    public final void releaseChunk(ChunkDigest digest) {
+        getScans().releaseChunk(digest);
+    }
+
+    @Override
+    public final void avoidWorker(NodeId worker) {
+        getScans().avoidWorker(worker);
+    }
+
+    /** Tells the spools which position the stream still needs. A retired stream needs none. */
+    protected final void reportPosition(StreamProgress committed) {
+        ResumePosition position = committed.position();
+        getRouter().reportPosition(position == null || getProtocol().isRetired() ? null : position.sentinel());
+    }
+}
