@@ -67,6 +67,10 @@ final class FrameProxy implements AutoCloseable {
         return new RpcSettings(listen, advertised, null, 2);
     }
 
+    Conditions getConditions() {
+        return conditions;
+    }
+
     void setConditions(Conditions conditions) {
         this.conditions = conditions;
     }

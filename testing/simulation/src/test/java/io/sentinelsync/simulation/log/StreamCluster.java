@@ -46,6 +46,9 @@ final class StreamCluster implements AutoCloseable {
         ONE_LINK_CUT,
         /** The leader's frames wait, and its event loops stop. Its other threads continue. */
         PAUSED_LEADER,
+        /** The leader's process is killed and restarts, and the previous fault of the network continues. */
+        KILLED_LEADER,
+        KILLED_MAJORITY,
         /** One node loses any suffix of its logs, and restarts on a lossy network. */
         TORN_DISK,
         EMPTY_DISK,
@@ -111,6 +114,8 @@ final class StreamCluster implements AutoCloseable {
                                 .getEventLoops()
                                 .forEach(loop -> loop.execute(() -> Uninterruptibles.sleepUninterruptibly(duration))));
             }
+            case KILLED_LEADER -> killNodes(List.of(leader));
+            case KILLED_MAJORITY -> killNodes(List.of(randomIndex, (randomIndex + 1) % NODE_COUNT));
             case TORN_DISK, EMPTY_DISK -> {
                 damageDisk(randomIndex, fault == Fault.EMPTY_DISK);
                 network.setConditions(lossy);
@@ -119,6 +124,10 @@ final class StreamCluster implements AutoCloseable {
             case POWER_LOSS -> cutPower();
         }
         Uninterruptibles.sleepUninterruptibly(duration);
+        if (fault == Fault.TORN_DISK) {
+            // If a partition came first, an old disk could form a majority that lacks entries, which the log permits.
+            awaitRecovery();
+        }
     }
 
     /** Ends the faults, and waits until a new entry has been committed and has reached every member and subscriber. */
@@ -183,8 +192,26 @@ final class StreamCluster implements AutoCloseable {
         }
     }
 
+    /** Leaves out a node that is still starting. */
+    private void killNodes(List<Integer> candidates) throws IOException {
+        List<Integer> indexes =
+                candidates.stream().filter(index -> findNode(index).isPresent()).toList();
+        Conditions previous = network.getConditions();
+        cutLinks(previous.isCut().or((from, to) -> indexes.contains(from) || indexes.contains(to)));
+        for (int index : indexes) {
+            var image = new CrashImage(settings.get(index).dataDirectory());
+            awaitNode(index).close();
+            image.tearStores(random);
+            image.replaceSource();
+        }
+        network.setConditions(previous);
+        indexes.forEach(this::startNode);
+    }
+
     private void cutPower() throws IOException {
-        awaitRecovery();
+        if (nodes.values().stream().anyMatch(node -> !node.isDone())) {
+            awaitRecovery();
+        }
         cutLinks((from, to) -> true);
         List<CrashImage> images = new ArrayList<>();
         for (ClusterSettings node : settings) {
