@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
@@ -78,8 +79,10 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         this.defect = defect;
         RocksResources rocks = addService(new RocksResources(32 << 20));
         rpc = Rpc.start(rpcSettings);
-        cluster = addService(ClusterNode.start(settings, rpc, new SimpleMeterRegistry(), this::recordFatalError));
-        FeedClient feeds = addService(FeedClient.start(cluster));
+        var meters = new SimpleMeterRegistry();
+        cluster = addService(ClusterNode.start(settings, rpc, meters, this::recordFatalError));
+        ClusterClient client = cluster.getClient();
+        FeedClient feeds = addService(FeedClient.start(client, cluster.getRaftHost(), meters, cluster.getTraceLog()));
         var storageSettings = new StorageSettings(
                 settings.dataDirectory().resolve("storage"),
                 StreamCluster.NODE_COUNT,
@@ -88,22 +91,31 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
                 Duration.ofDays(30),
                 100_000_000,
                 Duration.ofDays(1));
-        addService(StorageService.start(cluster, feeds, rocks, storageSettings));
-        addService(PartitionController.start(cluster, feeds, storageSettings));
+        addService(StorageService.start(
+                client,
+                cluster.getEventLog(),
+                meters,
+                cluster.getDiskBudget(),
+                cluster.getBackgroundBudget(),
+                cluster::reportFatalError,
+                feeds,
+                rocks,
+                storageSettings));
+        addService(PartitionController.start(client, cluster.getEventLog(), meters, feeds, storageSettings));
 
         StreamPlacement placement = awaitPlacement();
         ExecutorService flusher = Executors.newCachedThreadPool(DaemonThreads.createFactory("index-flush-%d"));
         services.register(flusher::shutdown);
         var index = new RocksIndex(rocks, settings.dataDirectory().resolve("index"), flusher);
         stateMachine = addService(new StreamStateMachine(index, MAX_LOG_BYTES, flusher, this));
-        publisher = addService(FeedServer.start(cluster))
+        publisher = addService(FeedServer.start(client, meters))
                 .addStream(
                         STREAM_ID,
                         defect.alterSource(
                                 new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log))));
         log = addService(placement.openLog(cluster.getRaftHost(), settings.nodeId(), stateMachine));
 
-        subscriber = addService(new CheckingSubscriber(history, feeds, new StorageClient(cluster), new Random(seed)));
+        subscriber = addService(new CheckingSubscriber(history, feeds, new StorageClient(client), new Random(seed)));
         ScheduledExecutorService writerThread =
                 Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("writer-%d"));
         services.register(() -> MoreExecutors.shutdownAndAwaitTermination(writerThread, StreamCluster.TIMEOUT));
@@ -193,7 +205,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     private StreamPlacement awaitPlacement() {
-        Metadata metadata = cluster.getMetadata();
+        Metadata metadata = cluster.getClient().metadata();
         return await().atMost(StreamCluster.TIMEOUT)
                 .pollDelay(Duration.ZERO)
                 .ignoreException(CompletionException.class)
@@ -207,7 +219,8 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
                             }
                             return metadata.getSnapshot()
                                     .get(StreamPlacement.TABLE.getKey(STREAM_ID))
-                                    .filter(placement -> placement.hasMember(cluster.getNodeId()));
+                                    .filter(placement -> placement.hasMember(
+                                            cluster.getClient().nodeId()));
                         },
                         Optional::isPresent)
                 .orElseThrow();
