@@ -1,16 +1,13 @@
 package io.sentinelsync.core;
 
-import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Schedules repeated tasks. An executor by itself stops repeating a task that throws, and reports nothing. */
 public final class PeriodicTasks {
-    private static final Logger LOG = LoggerFactory.getLogger(PeriodicTasks.class);
+    private static final RateLimitedLogger ONE_TIME_TASK_LOG = new RateLimitedLogger(PeriodicTasks.class);
 
     private PeriodicTasks() {}
 
@@ -41,6 +38,11 @@ public final class PeriodicTasks {
                 TimeUnit.NANOSECONDS);
     }
 
+    /** Runs {@code task} once after {@code delay}, and reports its failure with {@link #guardTask}. */
+    public static void scheduleOnce(ScheduledExecutorService executor, Runnable task, long delay, TimeUnit unit) {
+        Futures.ignoreResult(executor.schedule(guardTask(task, ONE_TIME_TASK_LOG), delay, unit));
+    }
+
     /** Shortens {@code delayNanos} by less than {@code slotNanos}, so that it ends at a multiple of {@code slotNanos}. */
     public static long alignDelay(long nowNanos, long delayNanos, long slotNanos) {
         return delayNanos - Math.floorMod(nowNanos + delayNanos, slotNanos);
@@ -48,14 +50,15 @@ public final class PeriodicTasks {
 
     /** Logs an exception. An error goes to the thread's uncaught exception handler, which stops a node. */
     private static Runnable guardTask(Runnable task) {
-        RateLimiter logLimiter = RateLimiter.create(0.2);
+        return guardTask(task, new RateLimitedLogger(PeriodicTasks.class));
+    }
+
+    private static Runnable guardTask(Runnable task, RateLimitedLogger logger) {
         return () -> {
             try {
                 task.run();
             } catch (RuntimeException e) {
-                if (logLimiter.tryAcquire()) {
-                    LOG.error("{}: A periodic task failed and will run again.", CoreError.INTERNAL_ERROR, e);
-                }
+                logger.atError().setCause(e).log("{}: A scheduled task failed.", CoreError.INTERNAL_ERROR);
             } catch (Error e) {
                 Thread thread = Thread.currentThread();
                 thread.getUncaughtExceptionHandler().uncaughtException(thread, e);

@@ -1,10 +1,10 @@
 package io.sentinelsync.rpc;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.util.concurrent.RejectedExecutionException;
@@ -25,7 +25,7 @@ final class InboundConnection extends FrameHandler {
     record Server(
             MethodRegistry registry,
             Handshake handshake,
-            RateLimiter warningLimiter,
+            RateLimitedLogger logger,
             FrameEncoder encoder,
             SendQueue.Budget sendBudget,
             BiConsumer<Channel, @Nullable Greeting> onFirstFrame) {}
@@ -59,9 +59,8 @@ final class InboundConnection extends FrameHandler {
             serveRequest(channel, callId, server.registry().getRegistration(RpcMethod.WireId.readFrom(body)), body);
         } catch (ServiceException e) {
             // The sender of a one-way message, or an earlier release, would not report these failures by itself.
-            if (!ServiceException.hasCode(e, RpcError.RPC_UNAVAILABLE)
-                    && server.warningLimiter().tryAcquire()) {
-                LOG.warn("{}: {}", e.getCode(), e.getMessage());
+            if (!ServiceException.hasCode(e, RpcError.RPC_UNAVAILABLE)) {
+                server.logger().atWarn().log("{}: {}", e.getCode(), e.getMessage());
             }
             sendFailure(channel, callId, e);
         }
@@ -69,8 +68,10 @@ final class InboundConnection extends FrameHandler {
 
     @Override
     void handleFailure(Channel channel, Throwable cause) {
-        if (!(cause instanceof IOException) && server.warningLimiter().tryAcquire()) {
-            LOG.warn("Closed the cluster connection from {}: {}", channel.remoteAddress(), cause.toString());
+        if (!(cause instanceof IOException)) {
+            server.logger()
+                    .atWarn()
+                    .log("Closed the cluster connection from {}: {}", channel.remoteAddress(), cause.toString());
         }
     }
 

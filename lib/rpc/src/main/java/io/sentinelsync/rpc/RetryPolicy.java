@@ -1,5 +1,6 @@
 package io.sentinelsync.rpc;
 
+import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.ServiceException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,10 @@ public record RetryPolicy(Duration initialTimeout, Duration retryDelay, Duration
                                 return CompletableFuture.failedFuture(failure);
                             }
                             boolean hasTimedOut = ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT);
-                            return attemptCall(attempt, hasTimedOut ? timeout.multipliedBy(2) : timeout, isExhausted);
+                            var backoff =
+                                    Backoff.createExponential(initialTimeout, 2, retryWindow.plus(initialTimeout));
+                            return attemptCall(
+                                    attempt, hasTimedOut ? backoff.computeNext(timeout) : timeout, isExhausted);
                         },
                         CompletableFuture.delayedExecutor(retryDelay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run));
     }

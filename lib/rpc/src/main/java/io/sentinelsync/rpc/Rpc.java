@@ -1,6 +1,5 @@
 package io.sentinelsync.rpc;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.Channel;
@@ -9,6 +8,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.MemoryBudget;
+import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -59,7 +59,12 @@ public final class Rpc implements AutoCloseable {
         eventLoops = Transports.createEventLoops("io", settings.threadCount());
         handshake = new Handshake(settings);
         var inbound = new InboundConnection.Server(
-                registry, handshake, RateLimiter.create(0.2), encoder, sendBudget, (channel, greeting) -> {
+                registry,
+                handshake,
+                new RateLimitedLogger(InboundConnection.class),
+                encoder,
+                sendBudget,
+                (channel, greeting) -> {
                     acceptLimiter.markAuthenticated(channel);
                     if (greeting != null) {
                         recordPeerProcess(channel, greeting);

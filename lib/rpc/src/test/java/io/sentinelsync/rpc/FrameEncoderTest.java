@@ -2,7 +2,6 @@ package io.sentinelsync.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -11,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.RateLimitedLogger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +44,7 @@ class FrameEncoderTest {
         new InboundConnection(new InboundConnection.Server(
                         registry,
                         new Handshake(RpcSettings.forLoopback(0)),
-                        RateLimiter.create(1),
+                        new RateLimitedLogger(InboundConnection.class),
                         encoder,
                         new SendQueue.Budget(1 << 20),
                         (source, greeting) -> {}))

@@ -1,5 +1,7 @@
 package io.sentinelsync.cluster;
 
+import com.google.common.collect.ImmutableMap;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.Address;
@@ -33,12 +35,9 @@ public record ClusterClient(NodeId nodeId, Rpc rpc, Metadata metadata, Liveness 
     /** Returns the responses by node ID once every call has ended. Never fails: suspected nodes and failed calls are omitted. */
     public <Q, R> CompletableFuture<NavigableMap<NodeId, R>> callLiveNodes(
             List<NodeRecord> nodes, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        Map<NodeId, R> responses = new ConcurrentHashMap<>();
-        CompletableFuture<?>[] calls = nodes.stream()
+        return Futures.collectResults( nodes.stream()
                 .filter(node -> liveness.isAlive(node.id()))
                 .map(node -> rpc.call(node.address(), method, request, timeout)
-                        .thenAccept(response -> responses.put(node.id(), response)))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(calls).handle((unused, failure) -> new TreeMap<>(responses));
+                        .thenApply(response -> Map.entry(node.id(), response)))).thenApply(responses -> new TreeMap<>(ImmutableMap.copyOf(responses)));
     }
 }

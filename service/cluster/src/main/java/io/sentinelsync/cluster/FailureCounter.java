@@ -1,25 +1,22 @@
 package io.sentinelsync.cluster;
 
 import com.google.common.base.Ascii;
-import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Counts the failures of one operation by error code, and logs a sample of each code. Thread-safe. */
 public final class FailureCounter {
-    private static final Logger LOG = LoggerFactory.getLogger(FailureCounter.class);
-    private static final double LOG_LINES_PER_SECOND = 0.1;
+    private static final int LOG_INTERVAL_SECONDS = 10;
     private static final int MAX_MESSAGE_LENGTH = 1000;
 
-    private record Series(Counter counter, RateLimiter logLimiter) {}
+    private record Series(Counter counter, RateLimitedLogger logger) {}
 
     private final Map<String, Series> seriesByCode = new ConcurrentHashMap<>();
     private final Map<String, String> samplesByCode = new ConcurrentHashMap<>();
@@ -38,22 +35,20 @@ public final class FailureCounter {
         ServiceException failure = ServiceException.from(cause);
         Series series = seriesByCode.computeIfAbsent(failure.getCode(), this::createSeries);
         series.counter().increment();
-        if (series.logLimiter().tryAcquire()) {
-            String message = Ascii.truncate(failure.getMessage(), MAX_MESSAGE_LENGTH, "...");
-            samplesByCode.put(failure.getCode(), message);
-            // The message can contain a client's text, so it is logged as a JSON string.
-            LOG.atWarn()
-                    .setCause(ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR) ? failure : null)
-                    .log(
-                            "{}: {} (totalCount={} with this code): {}",
-                            failure.getCode(),
-                            description,
-                            (long) series.counter().count(),
-                            Json.encode(message).toUtf8());
-        }
+        String message = Ascii.truncate(failure.getMessage(), MAX_MESSAGE_LENGTH, "...");
+        samplesByCode.put(failure.getCode(), message);
+        // The message can contain a client's text, so it is logged as a JSON string.
+        series.logger()
+                .atWarn()
+                .setCause(ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR) ? failure : null)
+                .addArgument(failure.getCode())
+                .addArgument(description)
+                .addArgument(() -> (long) series.counter().count())
+                .addArgument(() -> Json.encode(message).toUtf8())
+                .log("{}: {} (totalCount={} with this code): {}");
     }
 
-    /** Returns the last logged message of each code. */
+    /** Returns the last message of each code. */
     public Map<String, String> getSampleMessages() {
         return new TreeMap<>(samplesByCode);
     }
@@ -64,6 +59,6 @@ public final class FailureCounter {
                         .description(description)
                         .tag("code", code)
                         .register(registry),
-                RateLimiter.create(LOG_LINES_PER_SECOND));
+                new RateLimitedLogger(FailureCounter.class, LOG_INTERVAL_SECONDS));
     }
 }

@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.IngestEnvironment;
 import io.sentinelsync.ingest.spool.SpoolError;
@@ -26,12 +28,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The {@link IngestEnvironment} of a running node. */
 final class ClusterEnvironment implements IngestEnvironment {
-    private static final Logger LOG = LoggerFactory.getLogger(ClusterEnvironment.class);
 
     private record Spools(SpoolPlacement placement, List<NodeId> nodes) {}
 
@@ -39,7 +38,7 @@ final class ClusterEnvironment implements IngestEnvironment {
     private final BackgroundBudget backgroundBudget;
     private final Consumer<Throwable> onFatalError;
     private final Executor executor;
-    private final RateLimiter logLimiter = RateLimiter.create(0.2);
+    private final RateLimitedLogger logger = new RateLimitedLogger(ClusterEnvironment.class);
     private final AtomicLong nextId = new AtomicLong(new SecureRandom().nextLong(1, Long.MAX_VALUE / 2));
     private volatile @Nullable Spools spools;
 
@@ -115,8 +114,10 @@ final class ClusterEnvironment implements IngestEnvironment {
     public void reportDefect(Throwable failure) {
         if (failure instanceof Error) {
             onFatalError.accept(failure);
-        } else if (logLimiter.tryAcquire()) {
-            LOG.error("{}: A task of a spool or its cursor failed and is repeated.", CoreError.INTERNAL_ERROR, failure);
+        } else {
+            logger.atError()
+                    .setCause(failure)
+                    .log("{}: A task of a spool or its cursor failed and is repeated.", CoreError.INTERNAL_ERROR);
         }
     }
 

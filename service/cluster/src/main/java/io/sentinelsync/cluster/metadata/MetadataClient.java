@@ -1,12 +1,12 @@
 package io.sentinelsync.cluster.metadata;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.rpc.LeaderCache;
 import io.sentinelsync.rpc.RetryPolicy;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcError;
@@ -36,13 +36,14 @@ final class MetadataClient {
     private final Consumer<List<Member>> onVotersReported;
     private final Set<Address> candidates = ConcurrentHashMap.newKeySet();
     private final CoalescedRead<Address> searches = new CoalescedRead<>(this::searchLeader);
-    private volatile @Nullable Address leader;
+    private final LeaderCache leader;
     private volatile @Nullable ServiceException lastMismatch;
     private volatile boolean closed;
 
     MetadataClient(Rpc rpc, Supplier<MetadataImage> copy, Consumer<List<Member>> onVotersReported) {
         this.rpc = rpc;
         this.copy = copy;
+        leader = new LeaderCache(rpc, searches::readValue);
         this.onVotersReported = onVotersReported;
     }
 
@@ -81,19 +82,8 @@ final class MetadataClient {
 
     private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
         return RETRY_POLICY
-                .retryCall(timeout -> callLeaderOnce(method, request, timeout), this::isClosed)
+                .retryCall(timeout -> leader.callLeader(method, request, timeout), this::isClosed)
                 .exceptionallyCompose(failure -> failedFuture(createUnavailableError(failure)));
-    }
-
-    private <Q, R> CompletableFuture<R> callLeaderOnce(RpcMethod<Q, R> method, Q request, Duration timeout) {
-        Address known = leader;
-        return (known == null ? searches.readValue() : completedFuture(known))
-                .thenCompose(address -> rpc.call(address, method, request, timeout)
-                        .whenComplete((reply, failure) -> {
-                            if (failure != null && address.equals(leader)) {
-                                leader = null;
-                            }
-                        }));
     }
 
     private CompletableFuture<Address> searchLeader() {
@@ -110,7 +100,7 @@ final class MetadataClient {
                             try {
                                 MetadataProtocol.checkClusterId(copyId, location.clusterId());
                                 lastMismatch = null;
-                                leader = candidate;
+                                leader.recordLeader(candidate);
                                 found.complete(candidate);
                             } catch (ServiceException e) {
                                 lastMismatch =

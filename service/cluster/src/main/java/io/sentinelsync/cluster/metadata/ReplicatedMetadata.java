@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.Json;
@@ -15,6 +16,7 @@ import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.rpc.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -36,7 +38,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedMetadata.class);
-    private static final int MAX_CONFLICT_BACKOFF_MILLIS = 200;
+    private static final Backoff CONFLICT_BACKOFF =
+            Backoff.createExponential(Duration.ofMillis(2), 2, Duration.ofMillis(200));
 
     private final NodeId nodeId;
     private final Path copyFile;
@@ -124,7 +127,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
 
     @Override
     public CompletableFuture<MetadataSnapshot> update(BiConsumer<MetadataSnapshot, MetadataChanges> updater) {
-        return attemptUpdate(updater, 2);
+        return attemptUpdate(updater, CONFLICT_BACKOFF.initial());
     }
 
     @Override
@@ -145,7 +148,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     }
 
     private CompletableFuture<MetadataSnapshot> attemptUpdate(
-            BiConsumer<MetadataSnapshot, MetadataChanges> updater, int backoffMillis) {
+            BiConsumer<MetadataSnapshot, MetadataChanges> updater, Duration maxDelay) {
         return readLatest().thenCompose(base -> {
             var changes = new MetadataChanges();
             updater.accept(base, changes);
@@ -159,12 +162,12 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
                             MetadataClient.generateCommandId(), base.getVersion(), effective))
                     .thenCompose(accepted -> accepted
                             ? readLatest()
-                            : new CompletableFuture<Integer>()
+                            : new CompletableFuture<Duration>()
                                     .completeOnTimeout(
-                                            Math.min(2 * backoffMillis, MAX_CONFLICT_BACKOFF_MILLIS),
-                                            ThreadLocalRandom.current().nextInt(backoffMillis),
+                                            CONFLICT_BACKOFF.computeNext(maxDelay),
+                                            ThreadLocalRandom.current().nextLong(maxDelay.toMillis()),
                                             TimeUnit.MILLISECONDS)
-                                    .thenCompose(nextBackoffMillis -> attemptUpdate(updater, nextBackoffMillis)));
+                                    .thenCompose(nextMaxDelay -> attemptUpdate(updater, nextMaxDelay)));
         });
     }
 

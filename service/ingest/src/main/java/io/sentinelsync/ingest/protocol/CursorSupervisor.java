@@ -1,19 +1,17 @@
 package io.sentinelsync.ingest.protocol;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sentinelsync.core.Backoff;
 import io.sentinelsync.source.SourceException;
+import java.time.Duration;
 import java.util.function.LongConsumer;
 
 /** Decides when a reader or a stream opens and closes its cursor. Not thread-safe. */
 public final class CursorSupervisor {
-    private static final long RETRY_STEP_NANOS = MILLISECONDS.toNanos(25);
-    private static final long MAX_RETRY_NANOS = MILLISECONDS.toNanos(250);
+    private static final Backoff RETRY_BACKOFF =
+            Backoff.createLinear(Duration.ZERO, Duration.ofMillis(25), Duration.ofMillis(250));
     private static final long MISCONFIGURED_RETRY_NANOS = SECONDS.toNanos(2);
-
-    /** A source can take tens of seconds to deliver one large event, so the timeout doubles after each expiry. */
-    private static final int MAX_TIMEOUT_DOUBLINGS = 5;
 
     private enum State {
         CLOSED,
@@ -23,19 +21,23 @@ public final class CursorSupervisor {
 
     private final LongConsumer opener;
     private final Runnable closer;
-    private final long stallTimeoutNanos;
+
+    /** A source can take tens of seconds to deliver one large event, so the timeout doubles after each expiry. */
+    private final Backoff timeoutBackoff;
+
     private State state = State.CLOSED;
     private long cursorId;
     private long reopenAtNanos;
     private long activeAtNanos;
-    private int failureCount;
-    private int timeoutCount;
+    private Duration retryDelay = RETRY_BACKOFF.initial();
+    private Duration timeout;
 
     /** {@code opener} starts to open the cursor with the given ID, and {@code closer} closes the last one. */
     public CursorSupervisor(LongConsumer opener, Runnable closer, long stallTimeoutNanos, long nowNanos) {
         this.opener = opener;
         this.closer = closer;
-        this.stallTimeoutNanos = stallTimeoutNanos;
+        timeout = Duration.ofNanos(stallTimeoutNanos / 2);
+        timeoutBackoff = Backoff.createExponential(timeout, 2, timeout.multipliedBy(32));
         reopenAtNanos = nowNanos;
     }
 
@@ -48,9 +50,8 @@ public final class CursorSupervisor {
 
     /** Closes a cursor that delivers nothing although a barrier has been outstanding for {@code waitNanos}. */
     public void closeIfSilent(long waitNanos, long nowNanos) {
-        long timeoutNanos = (stallTimeoutNanos / 2) << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLINGS);
-        if (state == State.OPEN && Math.min(waitNanos, nowNanos - activeAtNanos) >= timeoutNanos) {
-            timeoutCount++;
+        if (state == State.OPEN && Math.min(waitNanos, nowNanos - activeAtNanos) >= timeout.toNanos()) {
+            timeout = timeoutBackoff.computeNext(timeout);
             closeCursor(nowNanos);
         }
     }
@@ -83,14 +84,14 @@ public final class CursorSupervisor {
 
     /** Records that the caller accepted a new sentinel event, or was not waiting for one. */
     public void markProgress() {
-        timeoutCount = 0;
-        failureCount = 0;
+        timeout = timeoutBackoff.initial();
+        retryDelay = RETRY_BACKOFF.initial();
     }
 
     public void recordFailure(Throwable failure, long nowNanos) {
         closeCursor(nowNanos);
-        long delayNanos = Math.min(MAX_RETRY_NANOS, failureCount++ * RETRY_STEP_NANOS);
         boolean isMisconfigured = SourceException.hasKind(failure, SourceException.Kind.MISCONFIGURED);
-        reopenAtNanos = nowNanos + (isMisconfigured ? MISCONFIGURED_RETRY_NANOS : delayNanos);
+        reopenAtNanos = nowNanos + (isMisconfigured ? MISCONFIGURED_RETRY_NANOS : retryDelay.toNanos());
+        retryDelay = RETRY_BACKOFF.computeNext(retryDelay);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -30,8 +31,8 @@ import java.util.concurrent.CompletableFuture;
  * Any worker gives a right answer, so a disagreement about the workers only costs a second read. Thread-safe.
  */
 public final class ScanClient {
-    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration MAX_TIMEOUT = Duration.ofMinutes(10);
+    private static final Backoff TIMEOUT_BACKOFF =
+            Backoff.createExponential(Duration.ofSeconds(10), 2, Duration.ofMinutes(10));
 
     /** A worker can be alive but cut off from the source, connected to a lagging server, or unaware of a new stream. */
     private static final long AVOIDANCE_NANOS = SECONDS.toNanos(3);
@@ -44,7 +45,7 @@ public final class ScanClient {
 
     /** Doubles when a call times out, so that a slow source or network still allows progress. */
     @GuardedBy("this")
-    private Duration timeout = MIN_TIMEOUT;
+    private Duration timeout = TIMEOUT_BACKOFF.initial();
 
     /** {@code rulesId} names the stream and the revision of its rules, so a worker never evaluates another revision. */
     public ScanClient(StreamId rulesId, ScanEnvironment environment) {
@@ -121,7 +122,8 @@ public final class ScanClient {
 
     private synchronized void recordRead(Duration duration) {
         if (duration.multipliedBy(8).compareTo(timeout) < 0) {
-            timeout = Comparators.max(MIN_TIMEOUT, timeout.multipliedBy(15).dividedBy(16));
+            timeout = Comparators.max(
+                    TIMEOUT_BACKOFF.initial(), timeout.multipliedBy(15).dividedBy(16));
         }
     }
 
@@ -130,7 +132,7 @@ public final class ScanClient {
             avoidWorker(worker);
         }
         if (ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
-            timeout = Comparators.max(timeout, Comparators.min(MAX_TIMEOUT, callTimeout.multipliedBy(2)));
+            timeout = Comparators.max(timeout, TIMEOUT_BACKOFF.computeNext(callTimeout));
         }
     }
 }

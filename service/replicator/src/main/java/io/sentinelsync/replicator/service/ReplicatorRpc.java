@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.service;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
@@ -13,7 +14,6 @@ import io.sentinelsync.rules.OutputTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
 /** The calls between replicators and their clients. */
@@ -49,21 +49,11 @@ final class ReplicatorRpc {
      */
     static <R> CompletableFuture<List<R>> callMembers(
             ClusterClient cluster, StreamId streamId, RpcMethod<StreamId, R> method, Predicate<R> isConclusive) {
-        var result = new CompletableFuture<List<R>>();
-        List<R> answers = new CopyOnWriteArrayList<>();
-        CompletableFuture<?>[] calls = listMembers(cluster, streamId).stream()
-                .filter(member -> cluster.liveness().isAlive(member.id()))
-                .map(member -> cluster.rpc()
-                        .call(member.address(), method, streamId, TIMEOUT)
-                        .thenAccept(answer -> {
-                            answers.add(answer);
-                            if (isConclusive.test(answer)) {
-                                result.complete(List.copyOf(answers));
-                            }
-                        }))
-                .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(calls).whenComplete((unused, failure) -> result.complete(List.copyOf(answers)));
-        return result;
+        return Futures.collectResults(
+                listMembers(cluster, streamId).stream()
+                        .filter(member -> cluster.liveness().isAlive(member.id()))
+                        .map(member -> cluster.rpc().call(member.address(), method, streamId, TIMEOUT)),
+                isConclusive);
     }
 
     static List<Member> listMembers(ClusterClient cluster, StreamId streamId) {

@@ -2,13 +2,13 @@ package io.sentinelsync.sentinel.service;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
@@ -25,15 +25,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Merges the stamps that this node receives into bumps, on its own thread, and retries until the source acknowledges
  * them. Every node has two, as the writer and as the standby; each is idle unless some node has selected it. Thread-safe.
  */
 final class SentinelWriter implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(SentinelWriter.class);
     private static final int MAX_QUEUE_LENGTH = 1 << 16;
     private static final long RETRY_DELAY_MILLIS = 50;
 
@@ -50,7 +47,7 @@ final class SentinelWriter implements AutoCloseable {
     private final Counter bumpCounter;
     private final Counter stampCounter;
     private final Counter failureCounter;
-    private final RateLimiter warningLimiter = RateLimiter.create(0.2);
+    private final RateLimitedLogger failureLogger = new RateLimitedLogger(SentinelWriter.class);
     private final Thread thread = new Thread(this::runLoop, "sentinel-writer");
 
     // The lock guards the scheduler and the waiters.
@@ -214,8 +211,11 @@ final class SentinelWriter implements AutoCloseable {
                 .formatted(failure.getCode(), failure.getMessage());
         if (consecutiveFailures.incrementAndGet() == UNHEALTHY_FAILURE_COUNT) {
             eventLog.recordEvent(SentinelError.SENTINEL_WRITE_FAILED, null, message);
-        } else if (warningLimiter.tryAcquire()) {
-            LOG.warn(message, ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR) ? failure : null);
+        } else {
+            failureLogger
+                    .atWarn()
+                    .setCause(ServiceException.hasCode(failure, CoreError.INTERNAL_ERROR) ? failure : null)
+                    .log(message);
         }
     }
 

@@ -1,36 +1,36 @@
 package io.sentinelsync.server.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.EvictableSockets;
+import io.sentinelsync.rpc.HttpEndpoint;
 import io.sentinelsync.rpc.TlsFiles;
 import io.sentinelsync.rpc.Transports;
 import io.sentinelsync.server.admin.AdminRouter.Access;
 import io.sentinelsync.server.admin.AdminRouter.Response;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
@@ -75,14 +75,12 @@ public final class AdminServer implements AutoCloseable {
             if (sslContext != null) {
                 channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
             }
-            channel.pipeline()
-                    .addLast(
-                            new HttpServerCodec(),
-                            new HttpServerKeepAliveHandler(),
-                            new RequestFilter(),
-                            new HttpObjectAggregator(MAX_REQUEST_BYTES),
-                            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                            new RequestHandler());
+            HttpEndpoint.attachTo(
+                    channel,
+                    MAX_REQUEST_BYTES,
+                    request -> handleRequest(request).thenApply(AdminServer::encodeResponse),
+                    new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                    new RequestFilter());
         });
     }
 
@@ -100,21 +98,39 @@ public final class AdminServer implements AutoCloseable {
         }
     }
 
-    private void writeResponse(ChannelHandlerContext context, Response response) {
-        var message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
-                Unpooled.wrappedBuffer(response.body().toByteBuffer()));
-        message.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length())
-                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
-        context.writeAndFlush(message).addListener(written -> markIdle(context.channel()));
+    private CompletableFuture<Response> handleRequest(FullHttpRequest request) {
+        String method = request.method().name();
+        String uri = request.uri();
+        Access access = router.checkAccess(request);
+        if (access != Access.GRANTED) {
+            // Public routes do not block, so probes are answered even when all workers are busy.
+            return completedFuture(router.handleRequest(method, uri, access, Bytes.EMPTY));
+        }
+        Bytes body = Bytes.wrap(ByteBufUtil.getBytes(request.content()));
+        try {
+            // Unlike supplyAsync, execute passes an Error to the handler that stops the node.
+            var response = new CompletableFuture<Response>();
+            workers.execute(() -> response.complete(router.handleRequest(method, uri, access, body)));
+            return response;
+        } catch (RejectedExecutionException e) {
+            return completedFuture(Response.fromFailure(new ServiceException(
+                    ServerError.ADMIN_OVERLOADED,
+                    "%d admin requests are in progress.".formatted(MAX_CONCURRENT_REQUESTS))));
+        }
     }
 
-    /** Refuses a request before its body is buffered, and discards that body. */
-    private final class RequestFilter extends ChannelInboundHandlerAdapter {
+    private static FullHttpResponse encodeResponse(Response response) {
+        FullHttpResponse message =
+                HttpEndpoint.createResponse(HttpResponseStatus.valueOf(response.status()), response.body());
+        message.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
+        return message;
+    }
+
+    /** Refuses a request before its body is buffered, and discards that body. Marks the socket idle after a response. */
+    private final class RequestFilter extends ChannelDuplexHandler {
         private boolean isRefused;
 
         @Override
@@ -135,7 +151,8 @@ public final class AdminServer implements AutoCloseable {
                     isRefused = true;
                     context.close();
                 } else if (isRefused) {
-                    writeResponse(context, Response.fromFailure(access.createRefusal()));
+                    Futures.ignoreResult(context.channel()
+                            .writeAndFlush(encodeResponse(Response.fromFailure(access.createRefusal()))));
                 }
             }
             if (isRefused) {
@@ -144,55 +161,16 @@ public final class AdminServer implements AutoCloseable {
                 context.fireChannelRead(message);
             }
         }
-    }
-
-    private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
-        private volatile boolean isHandling;
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-            if (request.decoderResult().isFailure() || isHandling) {
-                // The aggregator also delivers a truncated body, and workers would answer pipelined requests out of
-                // order.
-                context.close();
-                return;
-            }
-            String method = request.method().name();
-            String uri = request.uri();
-            Access access = router.checkAccess(request);
-            if (access != Access.GRANTED) {
-                // Public routes do not block, so probes are answered even when all workers are busy.
-                sendResponse(context, router.handleRequest(method, uri, access, Bytes.EMPTY));
-                return;
-            }
-            Bytes body = Bytes.wrap(ByteBufUtil.getBytes(request.content()));
-            try {
-                isHandling = true;
-                workers.execute(() -> sendResponse(context, router.handleRequest(method, uri, access, body)));
-            } catch (RejectedExecutionException e) {
-                sendResponse(
-                        context,
-                        Response.fromFailure(new ServiceException(
-                                ServerError.ADMIN_OVERLOADED,
-                                "%d admin requests are in progress.".formatted(MAX_CONCURRENT_REQUESTS))));
-            }
-        }
-
-        @Override
-        public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof IdleStateEvent && !isHandling) {
-                context.close();
-            }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
-        }
-
-        private void sendResponse(ChannelHandlerContext context, Response response) {
-            isHandling = false;
-            writeResponse(context, response);
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            boolean isFinal = !(message instanceof HttpResponse response
+                    && response.status().equals(HttpResponseStatus.CONTINUE));
+            context.write(message, promise).addListener(written -> {
+                if (isFinal) {
+                    markIdle(context.channel());
+                }
+            });
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.common.math.LongMath;
+import io.sentinelsync.core.Backoff;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -10,12 +12,11 @@ import java.util.List;
  * progress without slow replies resets it. Thread-safe.
  */
 final class TimeoutLevel {
-    private static final int MAX_LEVEL = 4;
     private static final long SLOW_REPLY_MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
 
     private final Duration baseTimeout;
-    private final int minLevel;
-    private int level;
+    private final Backoff backoff;
+    private Duration timeout;
     private boolean hasTimedOut;
     private long resetAtNanos;
     private long sentinelHash;
@@ -23,12 +24,12 @@ final class TimeoutLevel {
 
     TimeoutLevel(Duration baseTimeout, int minLevel) {
         this.baseTimeout = baseTimeout;
-        this.minLevel = minLevel;
-        this.level = minLevel;
+        timeout = baseTimeout.multipliedBy(LongMath.pow(4, minLevel));
+        backoff = Backoff.createExponential(timeout, 4, baseTimeout.multipliedBy(256));
     }
 
     synchronized Duration getTimeout() {
-        return computeTimeout(level);
+        return timeout;
     }
 
     /** Returns how long the server may hold an empty getMore: well within the shortest timeout. */
@@ -42,7 +43,7 @@ final class TimeoutLevel {
      */
     synchronized void recordTimeout(long nowNanos) {
         if (hasTimedOut && sentinelHash == sentinelHashAtTimeout) {
-            level = Math.min(level + 1, MAX_LEVEL);
+            timeout = backoff.computeNext(timeout);
         }
         hasTimedOut = true;
         sentinelHashAtTimeout = sentinelHash;
@@ -51,7 +52,8 @@ final class TimeoutLevel {
     }
 
     synchronized void recordReply(long startNanos, long nowNanos) {
-        if (level > minLevel && nowNanos - startNanos > computeTimeout(minLevel).toNanos()) {
+        if (!timeout.equals(backoff.initial())
+                && nowNanos - startNanos > backoff.initial().toNanos()) {
             resetAtNanos = nowNanos + SLOW_REPLY_MEMORY_NANOS;
         }
     }
@@ -66,11 +68,7 @@ final class TimeoutLevel {
     synchronized void recordProgress(long nowNanos) {
         if (hasTimedOut && nowNanos - resetAtNanos >= 0) {
             hasTimedOut = false;
-            level = minLevel;
+            timeout = backoff.initial();
         }
-    }
-
-    private Duration computeTimeout(int timeoutLevel) {
-        return baseTimeout.multipliedBy(1L << (2 * timeoutLevel));
     }
 }

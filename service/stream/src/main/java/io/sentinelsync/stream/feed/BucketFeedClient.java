@@ -1,7 +1,12 @@
 package io.sentinelsync.stream.feed;
 
+import static io.sentinelsync.core.FailureTimeouts.scaleMillis;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
@@ -29,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 /** A gateway's side of one bucket feed. It moves to another member after any failure. Confined to its executor. */
 final class BucketFeedClient implements BucketFeed {
     /** Ends just before the followers campaign, so that the feed has moved to one of them when the election ends. */
-    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+    private static final Backoff SILENCE_BACKOFF =
+            Backoff.createLinear(scaleMillis(300), scaleMillis(300), scaleMillis(2700));
 
     private static final long LIVE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long RENEWAL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
@@ -72,8 +78,8 @@ final class BucketFeedClient implements BucketFeed {
     private boolean isLocating;
     private boolean isUpdateScheduled;
 
-    /** Timeouts since the last progress. Each extends the next, so that a slow link can deliver a large entry. */
-    private int timeoutCount;
+    /** Grows with each timeout since the last progress, so that a slow link can deliver a large entry. */
+    private Duration silenceTimeout = SILENCE_BACKOFF.initial();
 
     private volatile long liveUntilNanos = System.nanoTime();
     private volatile boolean isClosed;
@@ -144,8 +150,8 @@ final class BucketFeedClient implements BucketFeed {
 
     private void handleTick() {
         long nowNanos = System.nanoTime();
-        if (session != null && nowNanos - session.receivedAtNanos > SILENCE_TIMEOUT_NANOS * (1 + timeoutCount)) {
-            timeoutCount = Math.min(timeoutCount + 1, 8);
+        if (session != null && nowNanos - session.receivedAtNanos > silenceTimeout.toNanos()) {
+            silenceTimeout = SILENCE_BACKOFF.computeNext(silenceTimeout);
             closeSession();
         }
         if (session != null && session.sequence > 0 && rpc.isDisconnected(session.member)) {
@@ -237,7 +243,7 @@ final class BucketFeedClient implements BucketFeed {
         }
         StreamHead newHead = push.entry().head();
         if (!newHead.equals(head)) {
-            timeoutCount = 0;
+            silenceTimeout = SILENCE_BACKOFF.initial();
         }
         if (head != null && newHead.position().index() < head.position().index()) {
             // The log has lost the entries that this node saw. A restarting member would otherwise wait for them.

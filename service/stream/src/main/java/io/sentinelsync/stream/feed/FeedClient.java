@@ -131,7 +131,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
     }
 
     private HeadReader getHeadReader(StreamId streamId) {
-        return headReaders.computeIfAbsent(streamId, id -> new HeadReader(id, rpc, locator));
+        return headReaders.computeIfAbsent(streamId, id -> new HeadReader(id, locator.getLeaderCache(id)));
     }
 
     /** Returns the highest index that this node has received, which is evidence for the restart rule (I9). */

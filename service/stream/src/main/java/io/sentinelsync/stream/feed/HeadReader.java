@@ -3,8 +3,8 @@ package io.sentinelsync.stream.feed;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.LeaderCache;
 import io.sentinelsync.rpc.RetryPolicy;
-import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.stream.StreamHead;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,14 +15,12 @@ final class HeadReader {
             new RetryPolicy(Duration.ofMillis(400), Duration.ofMillis(25), Duration.ofSeconds(5));
 
     private final StreamId streamId;
-    private final Rpc rpc;
-    private final MemberLocator locator;
+    private final LeaderCache leader;
     private final CoalescedRead<StreamHead> reads = new CoalescedRead<>(this::readWithRetries);
 
-    HeadReader(StreamId streamId, Rpc rpc, MemberLocator locator) {
+    HeadReader(StreamId streamId, LeaderCache leader) {
         this.streamId = streamId;
-        this.rpc = rpc;
-        this.locator = locator;
+        this.leader = leader;
     }
 
     CompletableFuture<StreamHead> readLatestHead() {
@@ -30,22 +28,14 @@ final class HeadReader {
     }
 
     private CompletableFuture<StreamHead> readWithRetries() {
-        return RETRY_POLICY.retryCall(this::callLeader, () -> false).exceptionally(failure -> {
-            String cause = ServiceException.hasCode(failure, FeedError.STREAM_RECOVERING)
-                    ? "is recovering. " + ServiceException.from(failure).getMessage()
-                    : "has no reachable leader with a quorum.";
-            throw new ServiceException(
-                    FeedError.FEED_UNAVAILABLE, "streamId=%s %s".formatted(streamId, cause), failure);
-        });
-    }
-
-    private CompletableFuture<StreamHead> callLeader(Duration timeout) {
-        return locator.findLeader(streamId)
-                .thenCompose(address -> rpc.call(address, FeedProtocol.READ_LATEST_HEAD, streamId, timeout)
-                        .whenComplete((head, failure) -> {
-                            if (failure != null) {
-                                locator.forgetLeader(streamId, address);
-                            }
-                        }));
+        return RETRY_POLICY
+                .retryCall(timeout -> leader.callLeader(FeedProtocol.READ_LATEST_HEAD, streamId, timeout), () -> false)
+                .exceptionally(failure -> {
+                    String cause = ServiceException.hasCode(failure, FeedError.STREAM_RECOVERING)
+                            ? "is recovering. " + ServiceException.from(failure).getMessage()
+                            : "has no reachable leader with a quorum.";
+                    throw new ServiceException(
+                            FeedError.FEED_UNAVAILABLE, "streamId=%s %s".formatted(streamId, cause), failure);
+                });
     }
 }

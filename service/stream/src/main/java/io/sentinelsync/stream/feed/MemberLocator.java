@@ -1,8 +1,10 @@
 package io.sentinelsync.stream.feed;
 
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.LeaderCache;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
 import java.time.Duration;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -27,7 +28,7 @@ final class MemberLocator {
     private final Function<StreamId, List<Address>> memberLookup;
 
     /** Shared by a node's feeds and head reads, so that a read after a failover does not wait for the previous leader. */
-    private final Map<StreamId, Address> knownLeaders = new ConcurrentHashMap<>();
+    private final Map<StreamId, LeaderCache> leaders = new ConcurrentHashMap<>();
 
     MemberLocator(Rpc rpc, Function<StreamId, List<Address>> memberLookup) {
         this.rpc = rpc;
@@ -38,16 +39,10 @@ final class MemberLocator {
         return memberLookup.apply(streamId);
     }
 
-    /** Returns the member that last reported to lead, or else the result of {@link #findMember}. */
-    CompletableFuture<Address> findLeader(StreamId streamId) {
-        Address known = knownLeaders.get(streamId);
-        return known != null
-                ? CompletableFuture.completedFuture(known)
-                : findMember(streamId).thenApply(LocatedMember::address);
-    }
-
-    void forgetLeader(StreamId streamId, Address address) {
-        knownLeaders.remove(streamId, address);
+    /** Calls the member that last reported to lead, or else the result of {@link #findMember}. */
+    LeaderCache getLeaderCache(StreamId streamId) {
+        return leaders.computeIfAbsent(
+                streamId, id -> new LeaderCache(rpc, () -> findMember(id).thenApply(LocatedMember::address)));
     }
 
     /** Probes all members. Fails with FEED_UNAVAILABLE if none responds. */
@@ -56,7 +51,7 @@ final class MemberLocator {
         CompletableFuture<?>[] probes = getMembers(streamId).stream()
                 .map(address -> probeMember(streamId, address, PROBE_TIMEOUT).thenCompose(member -> {
                     if (member.role().isLeader()) {
-                        knownLeaders.put(streamId, address);
+                        getLeaderCache(streamId).recordLeader(address);
                         result.complete(member);
                     }
                     return result.completeOnTimeout(
@@ -73,11 +68,8 @@ final class MemberLocator {
 
     /** Returns the members that respond within {@code timeout}. */
     CompletableFuture<List<LocatedMember>> probeMembers(StreamId streamId, Duration timeout) {
-        List<LocatedMember> responses = new CopyOnWriteArrayList<>();
-        return CompletableFuture.allOf(getMembers(streamId).stream()
-                        .map(address -> probeMember(streamId, address, timeout).thenAccept(responses::add))
-                        .toArray(CompletableFuture<?>[]::new))
-                .handle((unused, failure) -> responses);
+        return Futures.collectResults(
+                getMembers(streamId).stream().map(address -> probeMember(streamId, address, timeout)));
     }
 
     private CompletableFuture<LocatedMember> probeMember(StreamId streamId, Address address, Duration timeout) {

@@ -1,8 +1,11 @@
 package io.sentinelsync.stream.feed;
 
+import static io.sentinelsync.core.FailureTimeouts.scaleMillis;
+
 import io.netty.channel.EventLoop;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.Rpc;
@@ -28,10 +31,11 @@ import org.jspecify.annotations.Nullable;
 final class PartitionFeedClient implements PartitionFeed {
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration READ_TIMEOUT = Duration.ofMillis(700);
+    private static final Backoff READ_BACKOFF = Backoff.createExponential(scaleMillis(700), 2, scaleMillis(11_200));
 
     private static final long SELECTION_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
-    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(150);
+    private static final Backoff PROBE_BACKOFF =
+            Backoff.createLinear(scaleMillis(150), scaleMillis(150), scaleMillis(750));
 
     /** The last read that was scheduled after a batch, and its member. */
     private record PacedRead(Address member, Future<?> timer) {}
@@ -57,8 +61,10 @@ final class PartitionFeedClient implements PartitionFeed {
     private long selectedAtNanos;
     private @Nullable PacedRead pacedRead;
 
-    /** Recent timeouts. Each extends the next, so that a slow link can deliver a large batch. */
-    private int timeoutCount;
+    /** Grows with each recent timeout, so that a slow link can deliver a large batch. */
+    private Duration readTimeout = READ_BACKOFF.initial();
+
+    private Duration probeTimeout = PROBE_BACKOFF.initial();
 
     private volatile boolean isClosed;
 
@@ -115,7 +121,7 @@ final class PartitionFeedClient implements PartitionFeed {
     private void startSelection() {
         selectedAtNanos = System.nanoTime();
         LogPosition probedPosition = position;
-        selection = locator.probeMembers(streamId, PROBE_TIMEOUT.multipliedBy(1L + timeoutCount))
+        selection = locator.probeMembers(streamId, probeTimeout)
                 .thenApplyAsync(
                         responses -> {
                             if (headCheck.isDone()
@@ -155,7 +161,8 @@ final class PartitionFeedClient implements PartitionFeed {
     }
 
     private void recordTimeout() {
-        timeoutCount = Math.min(timeoutCount + 1, 4);
+        readTimeout = READ_BACKOFF.computeNext(readTimeout);
+        probeTimeout = PROBE_BACKOFF.computeNext(probeTimeout);
     }
 
     private void retryLater() {
@@ -167,7 +174,7 @@ final class PartitionFeedClient implements PartitionFeed {
                         member,
                         FeedProtocol.selectEntryMethods(featureLevel.get()).readPartitions(),
                         new PartitionRead(streamId, partitions, position),
-                        READ_TIMEOUT.multipliedBy(1L << timeoutCount))
+                        readTimeout)
                 .whenCompleteAsync(
                         (batch, failure) -> {
                             if (failure != null) {
@@ -198,7 +205,8 @@ final class PartitionFeedClient implements PartitionFeed {
         if (batch.hasMore()) {
             continueReading(member);
         } else {
-            timeoutCount = 0;
+            readTimeout = READ_BACKOFF.initial();
+            probeTimeout = PROBE_BACKOFF.initial();
             scheduleRead(member);
         }
     }

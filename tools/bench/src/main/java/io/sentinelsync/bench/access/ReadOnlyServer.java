@@ -2,13 +2,15 @@ package io.sentinelsync.bench.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Strings;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import io.sentinelsync.bench.fleet.Shard;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
-import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rpc.HttpEndpoint;
+import io.sentinelsync.rpc.Transports;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
@@ -17,6 +19,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,32 +39,27 @@ public final class ReadOnlyServer implements AutoCloseable {
         byte[] createResponse(String query) throws Exception;
     }
 
-    private final HttpServer server;
+    private final EventLoopGroup eventLoops = Transports.createEventLoops("bench-http-io", 1);
 
     /** The queue holds one request per connection at most. */
     private final ExecutorService threads =
             Executors.newFixedThreadPool(THREAD_COUNT, DaemonThreads.createFactory("bench-http-%d"));
 
-    public ReadOnlyServer(Address address, Handler handler) throws IOException {
-        server = HttpServer.create(address.toSocketAddress(), Shard.SETUP_INDEX);
-        server.createContext("/", exchange -> sendResponse(exchange, handler));
-        server.setExecutor(threads);
-        server.start();
+    public ReadOnlyServer(Address address, Handler handler) {
+        Transports.bindServer(
+                eventLoops,
+                address,
+                channel -> HttpEndpoint.attachTo(channel, 0, request -> {
+                    String query = new QueryStringDecoder(request.uri()).rawQuery();
+                    return CompletableFuture.supplyAsync(() -> createResponse(handler, query), threads);
+                }));
     }
 
-    private static void sendResponse(HttpExchange exchange, Handler handler) throws IOException {
-        int status = HttpURLConnection.HTTP_OK;
-        byte[] body;
+    private static FullHttpResponse createResponse(Handler handler, String query) {
         try {
-            body = handler.createResponse(
-                    Strings.nullToEmpty(exchange.getRequestURI().getQuery()));
+            return HttpEndpoint.createResponse(HttpResponseStatus.OK, Bytes.wrap(handler.createResponse(query)));
         } catch (Exception e) {
-            status = HttpURLConnection.HTTP_UNAVAILABLE;
-            body = ServiceException.unwrapFailure(e).toString().getBytes(UTF_8);
-        }
-        try (exchange) {
-            exchange.sendResponseHeaders(status, body.length);
-            exchange.getResponseBody().write(body);
+            throw new CompletionException(e);
         }
     }
 
@@ -85,7 +84,7 @@ public final class ReadOnlyServer implements AutoCloseable {
 
     @Override
     public void close() {
-        server.stop(0);
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         threads.shutdownNow();
     }
 }

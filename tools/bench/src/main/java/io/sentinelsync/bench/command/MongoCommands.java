@@ -67,7 +67,7 @@ final class MongoCommands {
         private ListenOption listen;
 
         @Override
-        public Integer call() throws IOException, InterruptedException {
+        public Integer call() throws InterruptedException {
             var meter = new MongoCpuMeter(member);
             new ReadOnlyServer(listen.address, query -> Json.MAPPER.writeValueAsBytes(meter.takeReading()));
             return waitForSignal();

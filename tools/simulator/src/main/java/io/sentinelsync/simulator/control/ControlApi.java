@@ -5,25 +5,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rpc.HttpEndpoint;
 import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
@@ -46,8 +38,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.bson.BsonString;
 
 /** The HTTP endpoints behind {@link SimulatorControl}. Every node serves them. */
-@ChannelHandler.Sharable
-public final class ControlApi extends SimpleChannelInboundHandler<FullHttpRequest> {
+public final class ControlApi {
     /** Completes when the node's router has the latest state. */
     private static final RpcMethod<Bytes, Bytes> REFRESH_STATE =
             new RpcMethod<>("simulator.refreshState", Lane.CONTROL, Codec.BYTES, Codec.BYTES);
@@ -67,39 +58,16 @@ public final class ControlApi extends SimpleChannelInboundHandler<FullHttpReques
     }
 
     public void attachTo(Channel channel) {
-        channel.pipeline()
-                .addLast(
-                        new HttpServerCodec(),
-                        new HttpServerKeepAliveHandler(),
-                        new HttpObjectAggregator(MAX_REQUEST_BYTES),
-                        this);
+        HttpEndpoint.attachTo(channel, MAX_REQUEST_BYTES, this::handleRequest);
     }
 
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-        CompletableFuture<Bytes> result;
+    private CompletableFuture<FullHttpResponse> handleRequest(FullHttpRequest request) {
         try {
-            result = routeRequest(request);
+            return routeRequest(request).thenApply(body -> HttpEndpoint.createResponse(HttpResponseStatus.OK, body));
         } catch (IOException | IllegalArgumentException e) {
-            result = CompletableFuture.failedFuture(
+            return CompletableFuture.failedFuture(
                     new ServiceException(CoreError.INVALID_ARGUMENT, "Invalid request: " + e.getMessage()));
         }
-        result.whenComplete((body, failure) -> {
-            if (failure == null) {
-                sendResponse(context, HttpResponseStatus.OK, body);
-            } else {
-                boolean isInvalid = ServiceException.hasCode(failure, CoreError.INVALID_ARGUMENT);
-                sendResponse(
-                        context,
-                        isInvalid ? HttpResponseStatus.BAD_REQUEST : HttpResponseStatus.SERVICE_UNAVAILABLE,
-                        Bytes.fromUtf8(ServiceException.from(failure).getMessage()));
-            }
-        });
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        context.close();
     }
 
     private CompletableFuture<Bytes> routeRequest(FullHttpRequest request) throws IOException {
@@ -161,12 +129,5 @@ public final class ControlApi extends SimpleChannelInboundHandler<FullHttpReques
     private static long readParameter(QueryStringDecoder uri, String name, long defaultValue) {
         List<String> values = uri.parameters().get(name);
         return values == null ? defaultValue : Long.parseLong(values.get(0));
-    }
-
-    private static void sendResponse(ChannelHandlerContext context, HttpResponseStatus status, Bytes body) {
-        var response =
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body.toByteBuffer()));
-        HttpUtil.setContentLength(response, body.length());
-        context.writeAndFlush(response);
     }
 }
