@@ -2,16 +2,13 @@ package io.sentinelsync.server.config;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Primitives;
 import io.sentinelsync.control.ServerError;
-import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.text.StringSubstitutor;
@@ -77,6 +75,18 @@ final class ConfigSection {
         return findValue(key, type).orElseThrow(() -> createMissingKeyError(key));
     }
 
+    @SuppressWarnings("unchecked") // The parser is that of the class of defaultValue.
+    <T> T getOrDefault(String key, T defaultValue) {
+        return findValue(key, (Class<T>) Primitives.unwrap(defaultValue.getClass()))
+                .orElse(defaultValue);
+    }
+
+    /** Returns the paths of the keys that have been read. */
+    Stream<String> listKnownPaths() {
+        return Stream.concat(
+                knownKeys.stream().map(key -> prefix + key), children.stream().flatMap(ConfigSection::listKnownPaths));
+    }
+
     /** Reports that one of {@code keys} is required, or the unknown key that probably misspells it. */
     ServiceException createMissingKeyError(String... keys) {
         return listUnknownKeys()
@@ -107,29 +117,14 @@ final class ConfigSection {
                 .toList();
     }
 
-    /** Returns {@code defaults} with each component replaced whose name, in snake case, is a key of this section. */
-    <T extends Record> T overrideDefaults(T defaults, String... fixedComponents) {
-        RecordComponent[] components = defaults.getClass().getRecordComponents();
+    /** Runs {@code constructor}, and reports a value that it refuses with this section's path. */
+    <T> T createSettings(Supplier<T> constructor) {
         try {
-            List<@Nullable Object> arguments = new ArrayList<>();
-            for (RecordComponent component : components) {
-                Object value = component.getAccessor().invoke(defaults);
-                arguments.add(
-                        List.of(fixedComponents).contains(component.getName())
-                                ? value
-                                : overrideComponent(component, value));
-            }
-            @SuppressWarnings("unchecked") // The constructor is that of the class of defaults.
-            T result = (T) defaults.getClass()
-                    .getConstructor(Arrays.stream(components)
-                            .map(RecordComponent::getType)
-                            .toArray(Class<?>[]::new))
-                    .newInstance(arguments.toArray());
-            return result;
-        } catch (InvocationTargetException e) {
-            throw createError("", String.valueOf(e.getTargetException().getMessage()));
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e);
+            return constructor.get();
+        } catch (IllegalArgumentException | ServiceException e) {
+            throw ServiceException.hasCode(e, ServerError.INVALID_CONFIG)
+                    ? e
+                    : createError("", String.valueOf(e.getMessage()));
         }
     }
 
@@ -160,14 +155,6 @@ final class ConfigSection {
         String path = CharMatcher.is('.').trimTrailingFrom(prefix + key);
         return new ServiceException(
                 ServerError.INVALID_CONFIG, "%s: %s%s".formatted(fileName, path.isEmpty() ? "" : path + ": ", message));
-    }
-
-    private Object overrideComponent(RecordComponent component, Object defaultValue) {
-        String key = CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, component.getName());
-        if (defaultValue instanceof Record nested && !(nested instanceof Address)) {
-            return getSection(key).overrideDefaults(nested);
-        }
-        return findValue(key, component.getType()).map(Object.class::cast).orElse(defaultValue);
     }
 
     private <T> T convertScalar(String key, @Nullable Object value, Class<T> type) {

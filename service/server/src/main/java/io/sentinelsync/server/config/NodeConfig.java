@@ -3,12 +3,14 @@ package io.sentinelsync.server.config;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.status.CertificateExpiry;
 import io.sentinelsync.control.status.NodeProfile;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -51,12 +53,14 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 /**
  * The validated configuration of one node.
  *
+ * @param failureTimeout the setting of {@link FailureTimeouts}
  * @param cacheBytes the native memory of all RocksDB databases
  * @param gateway null without the gateway role
  */
 public record NodeConfig(
         ClusterSettings cluster,
         RpcSettings rpc,
+        Duration failureTimeout,
         long cacheBytes,
         SourceSettings source,
         Optional<Duration> sourceRetention,
@@ -107,7 +111,10 @@ public record NodeConfig(
 
     /** Reads {@code file} and substitutes {@code ${NAME}} from {@code environment}. */
     public static NodeConfig readFile(Path file, Map<String, String> environment) throws IOException {
-        ConfigSection root = ConfigSection.createRoot(file.toString(), loadYaml(file), environment);
+        return readRoot(ConfigSection.createRoot(file.toString(), loadYaml(file), environment));
+    }
+
+    static NodeConfig readRoot(ConfigSection root) {
         Map<String, ConfigSection> sections = Maps.toMap(
                 List.of(
                         "node",
@@ -159,37 +166,36 @@ public record NodeConfig(
         ConfigSection gatewaySection = sections.apply("gateway");
         boolean isGateway = cluster.roles().contains(Role.GATEWAY);
         GatewaySettings gateway = isGateway || !gatewaySection.isEmpty() ? readGateway(gatewaySection, database) : null;
-        long cacheBytes = node.findValue("cache_bytes", long.class).orElse(MemoryBudget.ROCKSDB_CACHE.getBytes());
+        long cacheBytes = node.getOrDefault("cache_bytes", MemoryBudget.ROCKSDB_CACHE.getBytes());
         if (cacheBytes < MIN_CACHE_BYTES) {
             throw node.createError("cache_bytes", "Expected at least 1MiB.");
         }
+        Duration failureTimeout = readFailureTimeout(sections.apply("cluster"));
+        Path directory = cluster.dataDirectory();
+        ConfigSection log = sections.apply("log");
         return new NodeConfig(
                 cluster,
                 rpc,
+                failureTimeout,
                 cacheBytes,
-                source.overrideDefaults(SourceSettings.createDefault(source.getValue("uri", String.class), database)),
+                SettingsReader.readSource(source, database),
                 source.findValue("retention", Duration.class),
-                sections.apply("sentinel").overrideDefaults(SentinelSettings.createDefault()),
-                sections.apply("ingest")
-                        .overrideDefaults(
-                                IngestSettings.createDefault(
-                                        cluster.dataDirectory().resolve("spool"), database),
-                                "directory",
-                                "database"),
-                sections.apply("replicator")
-                        .overrideDefaults(
-                                ReplicatorSettings.createDefault(
-                                        cluster.dataDirectory().resolve("index"), database),
-                                "directory",
-                                "database"),
-                sections.apply("storage")
-                        .overrideDefaults(
-                                StorageSettings.createDefault(
-                                        cluster.dataDirectory().resolve("storage")),
-                                "directory"),
+                SettingsReader.readSentinel(sections.apply("sentinel"), failureTimeout),
+                SettingsReader.readIngest(sections.apply("ingest"), directory.resolve("spool"), database),
+                SettingsReader.readReplicator(sections.apply("replicator"), directory.resolve("index"), database),
+                SettingsReader.readStorage(sections.apply("storage"), directory.resolve("storage")),
                 isGateway ? gateway : null,
                 readAdmin(sections.apply("admin")),
-                sections.apply("log").overrideDefaults(new LogSettings(Level.INFO, false)));
+                new LogSettings(log.getOrDefault("level", Level.INFO), log.getOrDefault("json", false)));
+    }
+
+    private static Duration readFailureTimeout(ConfigSection cluster) {
+        Duration timeout = cluster.getOrDefault("failure_timeout", FailureTimeouts.DEFAULT_SETTING);
+        if (!Range.closed(FailureTimeouts.DEFAULT_SETTING, FailureTimeouts.MAX_SETTING)
+                .contains(timeout)) {
+            throw cluster.createError("failure_timeout", "Expected a duration from 450ms to 5s.");
+        }
+        return timeout;
     }
 
     private static ClusterSettings readCluster(ConfigSection node, ConfigSection cluster, Address address) {
@@ -198,7 +204,7 @@ public record NodeConfig(
         List<Member> founders = cluster.getSections("founders").stream()
                 .map(founder -> new Member(readNodeId(founder), founder.getValue("address", Address.class)))
                 .toList();
-        var defaults = new ClusterSettings(
+        return cluster.createSettings(() -> new ClusterSettings(
                 nodeId,
                 node.getValue("data_directory", Path.class),
                 node.findValue("zone", String.class)
@@ -206,9 +212,8 @@ public record NodeConfig(
                         .orElse(ClusterSettings.DEFAULT_ZONE),
                 roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles),
                 founders.isEmpty() ? List.of(new Member(nodeId, address)) : founders,
-                ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT,
-                ClusterSettings.DEFAULT_SETTLE_TIME);
-        return cluster.overrideDefaults(defaults, "nodeId", "dataDirectory", "zone", "roles", "founders");
+                cluster.getOrDefault("replacement_timeout", ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT),
+                cluster.getOrDefault("settle_time", ClusterSettings.DEFAULT_SETTLE_TIME)));
     }
 
     private static RpcSettings readRpc(ConfigSection cluster) {
@@ -217,17 +222,15 @@ public record NodeConfig(
         TlsFiles tls = readTls(cluster, true);
         Address advertise = listenHost.isAnyLocalAddress()
                 ? cluster.getValue("advertise", Address.class)
-                : cluster.findValue("advertise", Address.class).orElse(listen);
+                : cluster.getOrDefault("advertise", listen);
         if (tls == null && !listenHost.isLoopbackAddress()) {
             throw cluster.createError(
                     "tls",
                     "Mutual TLS is required because listen=%s is not loopback. Remedy: create the files with `sentinel-sync certificates`."
                             .formatted(listen));
         }
-        return cluster.overrideDefaults(
-                new RpcSettings(
-                        listen, advertise, tls, Math.max(2, Runtime.getRuntime().availableProcessors() / 4)),
-                "tls");
+        int defaultThreadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+        return new RpcSettings(listen, advertise, tls, cluster.getOrDefault("thread_count", defaultThreadCount));
     }
 
     private static GatewaySettings readGateway(ConfigSection gateway, String database) {
@@ -238,23 +241,25 @@ public record NodeConfig(
         }
         gateway.checkValues("inline_keys", inlineKeys, KeyChecks::checkInlineKey);
         gateway.checkValues("jwks_urls", jwksUrls, KeyChecks::checkJwksUrl);
-        boolean allowsPlainText =
-                gateway.findValue("allow_plain_text_jwks", boolean.class).orElse(false);
+        boolean allowsPlainText = gateway.getOrDefault("allow_plain_text_jwks", false);
         if (!allowsPlainText && jwksUrls.stream().anyMatch(Urls::isPlainTextBeyondLoopback)) {
             throw gateway.createError(
                     "jwks_urls",
                     "A URL beyond loopback has the scheme http, so anyone on its network path could substitute keys and issue tokens. Remedy: use https, or set gateway.allow_plain_text_jwks: true if the network encrypts the traffic.");
         }
-        return gateway.overrideDefaults(
-                GatewaySettings.createDefault(
-                        gateway.getValue("listen", Address.class),
-                        readTls(gateway, false),
-                        database,
-                        new TokenSettings(
-                                inlineKeys, jwksUrls, gateway.getValues("issuers", String.class), allowsPlainText)),
-                "tls",
-                "database",
-                "tokens");
+        var defaults = GatewaySettings.createDefault(
+                gateway.getValue("listen", Address.class),
+                readTls(gateway, false),
+                database,
+                new TokenSettings(inlineKeys, jwksUrls, gateway.getValues("issuers", String.class), allowsPlainText));
+        return gateway.createSettings(() -> new GatewaySettings(
+                defaults.listen(),
+                defaults.tls(),
+                database,
+                defaults.tokens(),
+                gateway.getOrDefault("thread_count", defaults.threadCount()),
+                gateway.getOrDefault("worker_thread_count", defaults.workerThreadCount()),
+                SettingsReader.readGatewayLimits(gateway.getSection("limits"))));
     }
 
     private static AdminSettings readAdmin(ConfigSection admin) {
@@ -269,16 +274,14 @@ public record NodeConfig(
         }
         Address listen = admin.getValue("listen", Address.class);
         TlsFiles tls = readTls(admin, false);
-        boolean allowsPlainText =
-                admin.findValue("allow_plain_text", boolean.class).orElse(false);
+        boolean allowsPlainText = admin.getOrDefault("allow_plain_text", false);
         if (tls == null && !allowsPlainText && !resolveListenHost(admin, listen).isLoopbackAddress()) {
             throw admin.createError(
                     "tls",
                     "TLS is required because listen=%s is not loopback and requests carry admin.token. Remedy: configure a certificate and key, or set admin.allow_plain_text: true if the network encrypts the traffic."
                             .formatted(listen));
         }
-        int minFreeDiskPercent =
-                admin.findValue("min_free_disk_percent", int.class).orElse(DEFAULT_MIN_FREE_DISK_PERCENT);
+        int minFreeDiskPercent = admin.getOrDefault("min_free_disk_percent", DEFAULT_MIN_FREE_DISK_PERCENT);
         if (minFreeDiskPercent < 0 || minFreeDiskPercent > 100) {
             throw admin.createError("min_free_disk_percent", "Expected a value from 0 to 100.");
         }

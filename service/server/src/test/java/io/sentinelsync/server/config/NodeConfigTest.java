@@ -3,19 +3,27 @@ package io.sentinelsync.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.CaseFormat;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.raft.Member;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
 
 class NodeConfigTest {
     private static final String SECRET = "secret-${not-a-variable}";
@@ -120,6 +128,95 @@ class NodeConfigTest {
                         .tokens()
                         .jwksUrls())
                 .hasSize(1);
+    }
+
+    @Test
+    void readsExactlyTheDocumentedKeys() throws IOException {
+        ConfigSection root = ConfigSection.createRoot(
+                "config.yaml",
+                new Load(LoadSettings.builder().build()).loadFromString(MINIMAL),
+                Map.of("TOKEN", SECRET));
+        NodeConfig.readRoot(root);
+
+        assertThat(root.listKnownPaths().filter(path -> path.contains(".") && !path.equals("gateway.limits")))
+                .containsExactlyInAnyOrderElementsOf(listDocumentedKeys());
+    }
+
+    /** The settings are constructed positionally, so two keys of one type could be swapped. */
+    @Test
+    void assignsEachKeyToComponentOfSameName() throws Exception {
+        Map<String, Function<NodeConfig, Record>> sections = Map.of(
+                "sentinel", NodeConfig::sentinel,
+                "replicator", NodeConfig::replicator,
+                "storage", NodeConfig::storage,
+                "gateway.limits", config -> config.gateway().limits());
+        for (String path : listDocumentedKeys()) {
+            String section = path.substring(0, path.lastIndexOf('.'));
+            if (sections.containsKey(section)) {
+                String key = path.substring(section.length() + 1);
+                Record defaults = sections.get(section).apply(readConfig(MINIMAL));
+                Method accessor =
+                        defaults.getClass().getMethod(CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.LOWER_CAMEL, key));
+                boolean isDuration = accessor.getReturnType() == Duration.class;
+                String line =
+                        "%s: {%s: %s}\n".formatted(section.replace("gateway.", "  "), key, isDuration ? "7s" : "7");
+
+                assertThat(accessor.invoke(sections.get(section).apply(readConfig(MINIMAL + line))))
+                        .as(path)
+                        .hasToString(isDuration ? "PT7S" : "7");
+            }
+        }
+    }
+
+    @Test
+    void namesSectionOfRefusedValue() {
+        assertThatThrownBy(() -> readConfig(MINIMAL + "storage: {copy_count: 0}"))
+                .hasMessageEndingWith("config.yaml: storage: copyCount=0 must be at least 1");
+        assertThatThrownBy(() -> readConfig(MINIMAL + "  limits: {max_buckets: many}"))
+                .hasMessageMatching("[^ ]*config.yaml: gateway.limits.max_buckets: Expected a whole number.*");
+    }
+
+    @Test
+    void derivesSentinelTimeoutFromFailureTimeout() throws IOException {
+        String slow = MINIMAL.replace("cluster:", "cluster:\n  failure_timeout: 1800ms");
+
+        assertThat(readConfig(MINIMAL).sentinel().heartbeatTimeout()).hasMillis(300);
+        assertThat(readConfig(slow).sentinel().heartbeatTimeout()).hasMillis(1200);
+        assertThat(readConfig(slow + "sentinel: {heartbeat_timeout: 1s}")
+                        .sentinel()
+                        .heartbeatTimeout())
+                .hasMillis(1000);
+        assertThatThrownBy(() -> readConfig(slow.replace("1800ms", "100ms")))
+                .hasMessageContaining("cluster.failure_timeout: Expected a duration from 450ms to 5s.");
+    }
+
+    private static List<String> listDocumentedKeys() throws IOException {
+        List<String> keys = readKeyTable("configuration.md", "# Configuration", "");
+        keys.addAll(readKeyTable("replication.md", "## Settings", "replicator."));
+        keys.addAll(readKeyTable("storage.md", "## Settings", "storage."));
+        keys.addAll(readKeyTable("clients.md", "## Limits", "gateway.limits."));
+        return keys;
+    }
+
+    /** Reads the first column of the first table after {@code heading}. A key without a section has the previous one's. */
+    private static List<String> readKeyTable(String page, String heading, String initialPrefix) throws IOException {
+        List<String> names = Files.readAllLines(Path.of("../../docs", page)).stream()
+                .dropWhile(line -> !line.endsWith(heading))
+                .dropWhile(line -> !line.startsWith("|"))
+                .takeWhile(line -> line.startsWith("|"))
+                .flatMap(row -> Pattern.compile("`([a-z_.]+)`")
+                        .matcher(row.substring(0, row.indexOf('|', 1)))
+                        .results())
+                .map(match -> match.group(1))
+                .toList();
+        List<String> keys = new ArrayList<>();
+        String prefix = initialPrefix;
+        for (String name : names) {
+            String path = name.contains(".") ? name : prefix + name;
+            prefix = path.substring(0, path.lastIndexOf('.') + 1);
+            keys.add(path);
+        }
+        return keys;
     }
 
     private NodeConfig readConfig(String text) throws IOException {
