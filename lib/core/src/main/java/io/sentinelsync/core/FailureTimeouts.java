@@ -35,7 +35,7 @@ public final class FailureTimeouts {
         return Duration.ofMillis(scaleCount(defaultMillis));
     }
 
-    /** Like {@link #scaleMillis}, for a timeout that is counted in ticks. */
+    /** Like {@link #scaleMillis}, for a timeout that is a count of ticks or of any other unit. */
     public static synchronized int scaleCount(int defaultCount) {
         isInUse = true;
         return Math.toIntExact(computeScaled(defaultCount, setting));

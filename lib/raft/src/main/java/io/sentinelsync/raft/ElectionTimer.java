@@ -3,6 +3,7 @@ package io.sentinelsync.raft;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.FailureTimeouts;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -22,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * vote. It takes over after a second, or after an election has failed. Thread-safe; the monitor is never held during a call to Ratis.
  */
 final class ElectionTimer {
-    private static final int SILENT_TICKS = 7;
+    private static final int SILENT_TICKS = FailureTimeouts.scaleCount(7);
     /** Followers take turns, in an order that differs between groups so that the new leaders are spread. */
-    private static final int TICKS_PER_TURN = 2;
+    private static final int TICKS_PER_TURN = FailureTimeouts.scaleCount(2);
 
-    private static final int FALLBACK_TICKS = 20;
-    private static final int PRE_VOTE_VALIDITY_TICKS = 4;
+    private static final int FALLBACK_TICKS = FailureTimeouts.scaleCount(20);
+    private static final int PRE_VOTE_VALIDITY_TICKS = FailureTimeouts.scaleCount(4);
 
     private record Leader(RaftPeerId id, Address address, long term) {}
 

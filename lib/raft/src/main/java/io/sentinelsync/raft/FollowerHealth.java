@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.ServiceException;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -7,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader learns about one follower from its replies. Thread-safe. */
 final class FollowerHealth {
-    private static final long SLOW_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long SLOW_REPLY_NANOS =
+            FailureTimeouts.scaleMillis(100).toNanos();
     private static final long STABILITY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private volatile boolean canLead;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoalescedRead;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Submits entries, barriers, membership changes and transfers to the local Ratis leader. Thread-safe. */
 final class LeaderOperations {
-    private static final long TRANSFER_TIMEOUT_MILLIS = 600;
+    private static final long TRANSFER_TIMEOUT_MILLIS = FailureTimeouts.scaleCount(600);
 
     private final RatisMember member;
     private final RaftServer.Division division;

@@ -1,5 +1,7 @@
 package io.sentinelsync.raft;
 
+import io.sentinelsync.core.FailureTimeouts;
+
 /**
  * Detects, from one sample per tick, a leader that keeps its followers from electing a better one. No I/O or clock.
  *
@@ -14,9 +16,9 @@ final class LeaderWatchdog {
         HAND_OVER
     }
 
-    private static final int MAX_TICKS_WITHOUT_QUORUM = 4;
+    private static final int MAX_TICKS_WITHOUT_QUORUM = FailureTimeouts.scaleCount(4);
     private static final int FAULT_PENALTY = 3;
-    private static final int MAX_FAULT_SCORE = 10 * FAULT_PENALTY;
+    private static final int MAX_FAULT_SCORE = FailureTimeouts.scaleCount(10) * FAULT_PENALTY;
 
     private int ticksWithoutQuorum;
     private int faultScore;

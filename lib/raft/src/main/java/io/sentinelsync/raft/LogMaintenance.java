@@ -1,6 +1,7 @@
 package io.sentinelsync.raft;
 
 import com.google.common.io.Closer;
+import io.sentinelsync.core.FailureTimeouts;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -16,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /** The periodic work of a running member: heartbeats, leader health, state flushes and purging. */
 final class LogMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
-    private static final long QUORUM_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long QUORUM_SILENCE_NANOS =
+            FailureTimeouts.scaleMillis(400).toNanos();
 
     /** The log that is kept for an absent member, so that a restart does not cost it a snapshot. */
     private static final long MAX_RETAINED_BYTES = 512L << 20;

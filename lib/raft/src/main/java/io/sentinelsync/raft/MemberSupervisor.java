@@ -2,6 +2,7 @@ package io.sentinelsync.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.sentinelsync.core.FailureTimeouts;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +25,8 @@ final class MemberSupervisor {
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Time for a group that has outgrown this node's configuration or disk to make contact. */
-    private static final long CONTACT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+    private static final long CONTACT_WAIT_NANOS =
+            FailureTimeouts.scaleMillis(600).toNanos();
 
     private final GroupContext group;
     private final MemberLifecycle lifecycle;

@@ -2,6 +2,7 @@ package io.sentinelsync.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.RpcMethod;
 import java.time.Duration;
@@ -50,10 +51,11 @@ final class PipelinedAppender extends LogAppenderBase {
     private static final int CACHED_ENTRY_COUNT = 4;
 
     private static final int MAX_LAG_TO_LEAD = 256;
-    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration APPEND_TIMEOUT = FailureTimeouts.scaleMillis(10_000);
+    private static final Duration HEARTBEAT_TIMEOUT = FailureTimeouts.scaleMillis(1000);
     private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
-    private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_SILENCE_NANOS =
+            FailureTimeouts.scaleMillis(250).toNanos();
     private static final long MIN_CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final RatisMember member;

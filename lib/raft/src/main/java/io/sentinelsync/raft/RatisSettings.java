@@ -1,6 +1,7 @@
 package io.sentinelsync.raft;
 
 import com.google.common.primitives.Longs;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.MemoryBudget;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,13 +39,13 @@ final class RatisSettings {
         // The default closes the server after a long pause and leaves the process running without it.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         RaftServerConfigKeys.setStagingCatchupGap(properties, 256);
-        RaftServerConfigKeys.setStagingTimeout(properties, toDuration(5000));
+        RaftServerConfigKeys.setStagingTimeout(properties, scaleTimeout(5000));
 
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(campaignsFirst ? 100 : 400));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(campaignsFirst ? 120 : 700));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(600));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, scaleTimeout(MIN_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, scaleTimeout(MAX_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, scaleTimeout(campaignsFirst ? 100 : 400));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, scaleTimeout(campaignsFirst ? 120 : 700));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, scaleTimeout(600));
 
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         // InboundHandler already serializes appends; composing them adds two thread hand-offs.
@@ -64,11 +65,11 @@ final class RatisSettings {
         RaftServerConfigKeys.Write.setElementLimit(properties, elementLimit);
         RaftServerConfigKeys.Write.setByteLimit(properties, byteLimit);
         // No call ID is ever retried.
-        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(100));
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.valueOf(100, TimeUnit.MILLISECONDS));
         return properties;
     }
 
-    private static TimeDuration toDuration(long millis) {
-        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    private static TimeDuration scaleTimeout(int defaultMillis) {
+        return TimeDuration.valueOf(FailureTimeouts.scaleCount(defaultMillis), TimeUnit.MILLISECONDS);
     }
 }

@@ -1,6 +1,7 @@
 package io.sentinelsync.raft;
 
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.rpc.RpcMethod;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,10 +32,10 @@ import org.apache.ratis.util.IOUtils;
 
 /** Sends one Ratis server's election messages over the node's RPC, and supplies its log appenders. */
 final class RatisTransport implements ServerFactory, RaftServerRpc {
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CALL_TIMEOUT = FailureTimeouts.scaleMillis(1000);
 
     /** A pre-vote needs no disk, and a rejected candidate waits this long for a silent voter. */
-    private static final Duration PRE_VOTE_TIMEOUT = Duration.ofMillis(300);
+    private static final Duration PRE_VOTE_TIMEOUT = FailureTimeouts.scaleMillis(300);
 
     private final RatisMember member;
     private final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();

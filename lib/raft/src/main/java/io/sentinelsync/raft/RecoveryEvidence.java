@@ -4,6 +4,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DurableFiles;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import java.util.function.UnaryOperator;
 /** Stores a member's {@link TermGaps} until its group is verified, and compares those of all members. Thread-safe. */
 final class RecoveryEvidence {
     private static final int FORMAT_VERSION = 1;
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PROBE_TIMEOUT = FailureTimeouts.scaleMillis(1000);
 
     private final GroupContext group;
     private final Path file;

@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -8,12 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Collects the inputs of the {@link RestartRule} for one start of one member. Not thread-safe. */
 final class RecoveryProbe {
-    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(800);
-    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final Duration PROBE_TIMEOUT = FailureTimeouts.scaleMillis(800);
+    private static final long GRACE_NANOS = FailureTimeouts.scaleMillis(1500).toNanos();
 
     private final HostContext host;
     private final long groupId;

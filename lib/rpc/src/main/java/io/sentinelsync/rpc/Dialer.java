@@ -7,6 +7,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.FailureTimeouts;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Opens TCP connections to peers. Thread-safe. */
 final class Dialer implements AutoCloseable {
-    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+    private static final int CONNECT_TIMEOUT_MILLIS = FailureTimeouts.scaleCount(1000);
 
     private final ExecutorService nameResolver =
             Executors.newCachedThreadPool(new DefaultThreadFactory("rpc-connect", true));

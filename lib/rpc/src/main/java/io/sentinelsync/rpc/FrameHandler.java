@@ -12,6 +12,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.FailureTimeouts;
 import java.io.IOException;
 import java.util.function.Consumer;
 
@@ -33,7 +34,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int KEEPALIVE_SECONDS = 2;
 
     /** Closes a connection that a partition left silent, because TCP's retransmission backoff outlasts the partition. */
-    private static final int READ_TIMEOUT_SECONDS = 5;
+    private static final int READ_TIMEOUT_SECONDS = FailureTimeouts.scaleCount(5);
 
     abstract void handleFrame(Channel channel, int type, long callId, BinaryReader body);
 

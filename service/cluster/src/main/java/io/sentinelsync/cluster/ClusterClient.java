@@ -1,10 +1,10 @@
 package io.sentinelsync.cluster;
 
 import com.google.common.collect.ImmutableMap;
-import io.sentinelsync.core.Futures;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * How the node {@code nodeId} reaches other nodes: {@code metadata} has their addresses, {@code liveness} says which of
@@ -35,9 +34,10 @@ public record ClusterClient(NodeId nodeId, Rpc rpc, Metadata metadata, Liveness 
     /** Returns the responses by node ID once every call has ended. Never fails: suspected nodes and failed calls are omitted. */
     public <Q, R> CompletableFuture<NavigableMap<NodeId, R>> callLiveNodes(
             List<NodeRecord> nodes, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        return Futures.collectResults( nodes.stream()
-                .filter(node -> liveness.isAlive(node.id()))
-                .map(node -> rpc.call(node.address(), method, request, timeout)
-                        .thenApply(response -> Map.entry(node.id(), response)))).thenApply(responses -> new TreeMap<>(ImmutableMap.copyOf(responses)));
+        return Futures.collectResults(nodes.stream()
+                        .filter(node -> liveness.isAlive(node.id()))
+                        .map(node -> rpc.call(node.address(), method, request, timeout)
+                                .thenApply(response -> Map.entry(node.id(), response))))
+                .thenApply(responses -> new TreeMap<>(ImmutableMap.copyOf(responses)));
     }
 }

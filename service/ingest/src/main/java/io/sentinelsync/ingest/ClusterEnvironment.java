@@ -3,9 +3,7 @@ package io.sentinelsync.ingest;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.ClusterContext;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;

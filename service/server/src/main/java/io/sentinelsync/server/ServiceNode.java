@@ -20,6 +20,7 @@ import io.sentinelsync.control.status.NodeReporter;
 import io.sentinelsync.control.status.StallSampler;
 import io.sentinelsync.control.status.StatusCollector;
 import io.sentinelsync.control.verify.VerificationService;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
@@ -63,6 +64,7 @@ public final class ServiceNode implements AutoCloseable {
 
     /** Blocks until the node has joined its cluster. {@code onFatalError} must end the process. */
     public static ServiceNode start(NodeConfig config, Consumer<Throwable> onFatalError) {
+        FailureTimeouts.applySetting(config.failureTimeout());
         var node = new ServiceNode();
         node.startServices(config, onFatalError);
         return node;

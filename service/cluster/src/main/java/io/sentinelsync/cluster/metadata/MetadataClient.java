@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.LeaderCache;
@@ -24,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the metadata leader and calls it, retrying across elections. Thread-safe. */
 final class MetadataClient {
-    private static final Duration FIRST_CALL_TIMEOUT = Duration.ofMillis(700);
+    private static final Duration FIRST_CALL_TIMEOUT = FailureTimeouts.scaleMillis(700);
     private static final RetryPolicy RETRY_POLICY =
-            new RetryPolicy(FIRST_CALL_TIMEOUT, Duration.ofMillis(40), Duration.ofSeconds(10));
+            new RetryPolicy(FIRST_CALL_TIMEOUT, Duration.ofMillis(40), FailureTimeouts.scaleMillis(10_000));
 
     /** A search starts again after this time, so that a silent node does not hide a newly elected leader. */
-    private static final long SEARCH_MILLIS = 100;
+    private static final long SEARCH_MILLIS = FailureTimeouts.scaleCount(100);
 
     private final Rpc rpc;
     private final Supplier<MetadataImage> copy;

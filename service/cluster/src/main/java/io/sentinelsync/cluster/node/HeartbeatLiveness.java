@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.placement.NodeHealth;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.rpc.Lane;
@@ -40,7 +41,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
                             .writeBoolean(heartbeat.fromCoordinator()),
                     reader -> new Heartbeat(reader.readLong(), reader.readString(), reader.readBoolean())),
             RpcMethod.ACKNOWLEDGEMENT);
-    private static final Duration TIMEOUT = Duration.ofMillis(450);
+    private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(450);
     private static final long TICK_MILLIS = 100;
     private static final int MAX_HEARTBEATS_PER_TICK = 20;
     private static final int MAX_HEARTBEATS_FROM_GATEWAY_PER_TICK = 3;

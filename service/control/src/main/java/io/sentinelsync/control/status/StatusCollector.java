@@ -16,6 +16,7 @@ import io.sentinelsync.control.status.ClusterStatus.Load;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
 import io.sentinelsync.control.status.ClusterStatus.SpoolView;
 import io.sentinelsync.control.status.ClusterStatus.StreamView;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.ingest.protocol.SpoolMethods;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries all nodes. It works without a quorum, and shows a node that does not answer as unreachable. Methods block. */
 public final class StatusCollector {
-    static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration CALL_TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     /** The body of {@code GET /admin/clients}. */
     public record UserStatus(List<UserInspection> nodes, List<String> diagnosis) {}

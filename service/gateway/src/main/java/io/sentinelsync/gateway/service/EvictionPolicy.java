@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.service;
 
+import io.sentinelsync.core.FailureTimeouts;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,9 +10,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class EvictionPolicy {
     /** Two checks of the load balancer, after which its count excludes the nodes that lost the cluster at the same time. */
-    private static final int CONFIRMED_DELAY_TICKS = 5;
+    private static final int CONFIRMED_DELAY_TICKS = FailureTimeouts.scaleCount(5);
 
-    private static final int UNCONFIRMED_DELAY_TICKS = 30;
+    private static final int UNCONFIRMED_DELAY_TICKS = FailureTimeouts.scaleCount(30);
 
     /** How long a report of the load balancer, or a sign of an outage of all nodes, stays valid. */
     private static final int EVIDENCE_TICKS = 50;

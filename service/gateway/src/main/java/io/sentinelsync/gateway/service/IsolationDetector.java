@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.service;
 
+import io.sentinelsync.core.FailureTimeouts;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,8 @@ final class IsolationDetector {
         TOTAL
     }
 
-    private static final int TIMEOUT_TICKS = 10;
-    private static final int TOTAL_TIMEOUT_TICKS = 5;
+    private static final int TIMEOUT_TICKS = FailureTimeouts.scaleCount(10);
+    private static final int TOTAL_TIMEOUT_TICKS = FailureTimeouts.scaleCount(5);
 
     private final Supplier<CompletableFuture<?>> metadataReader;
     private @Nullable CompletableFuture<?> probe;

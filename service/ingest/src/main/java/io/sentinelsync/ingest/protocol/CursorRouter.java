@@ -1,10 +1,10 @@
 package io.sentinelsync.ingest.protocol;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CursorRouter {
     /** If the stream reopens a cursor on the spools that has not advanced for this long, it asks about their readers. */
-    private static final long SILENCE_NANOS = SECONDS.toNanos(1);
+    private static final long SILENCE_NANOS = FailureTimeouts.scaleMillis(1000).toNanos();
 
     private enum Route {
         SPOOLS,
@@ -113,7 +113,7 @@ public final class CursorRouter {
         CompletableFuture<Boolean> hasLiveReader = completedFuture(false);
         for (NodeId node : environment.listSpools()) {
             hasLiveReader = environment
-                    .callNode(node, SpoolMethods.REPORT_SILENCE, report, SpoolMethods.MAX_WAIT.multipliedBy(2))
+                    .callNode(node, SpoolMethods.REPORT_SILENCE, report, SpoolMethods.SHORT_TIMEOUT)
                     .exceptionally(failure -> false)
                     .thenCombine(hasLiveReader, Boolean::logicalOr);
         }

@@ -14,7 +14,7 @@ final class HeadFinder {
         var result = new CompletableFuture<Optional<SentinelId>>();
         CompletableFuture.allOf(environment.listSpools().stream()
                         .map(node -> environment
-                                .callNode(node, SpoolMethods.AWAIT_HEAD, request, SpoolMethods.MAX_WAIT.multipliedBy(2))
+                                .callNode(node, SpoolMethods.AWAIT_HEAD, request, SpoolMethods.SHORT_TIMEOUT)
                                 .thenAccept(head -> head.ifPresent(unused -> result.complete(head))))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((unused, failure) -> result.complete(Optional.empty()));

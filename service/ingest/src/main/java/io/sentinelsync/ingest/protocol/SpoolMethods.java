@@ -9,6 +9,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.ResumePoint;
@@ -216,8 +217,11 @@ public final class SpoolMethods {
     /** How long a spool holds a request for which it has nothing. */
     static final Duration MAX_WAIT = Duration.ofMillis(250);
 
+    /** For a call that is repeated at another node. It leaves time for a round trip after {@link #MAX_WAIT}. */
+    static final Duration SHORT_TIMEOUT = FailureTimeouts.scaleMillis(500);
+
     /** Ends a call to a node that is paused or cut off. Nothing waits for it while another spool is ahead. */
-    static final Duration TIMEOUT = Duration.ofSeconds(3);
+    static final Duration TIMEOUT = FailureTimeouts.scaleMillis(3000);
 
     /** Indexed by version minus 1. Version 2, of feature level 3, chains reads and compresses a backlog. */
     static final List<RpcMethod<ReadRequest, ReadReply>> READ_EVENTS = List.of(

@@ -1,11 +1,11 @@
 package io.sentinelsync.ingest.protocol;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.SpoolMethods.PeerState;
@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** What one spool knows of the others, and how far a counter is behind the highest one that it knows. Thread-safe. */
 final class SpoolPeers {
-    static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+    static final long TIMEOUT_NANOS = FailureTimeouts.scaleMillis(500).toNanos();
 
     private static final long MAX_LAG_NANOS = SECONDS.toNanos(2);
 

@@ -9,6 +9,7 @@ import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
@@ -42,7 +43,8 @@ final class LeaderTerm implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
     private static final long SUPERVISION_PERIOD_MILLIS = 250;
     private static final int PERIODS_PER_RULE_SET_PROBE = 4;
-    private static final long HANDOVER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
+    private static final long HANDOVER_SILENCE_NANOS =
+            FailureTimeouts.scaleMillis(400).toNanos();
 
     /** Longer than the stalls of a cluster that is starting, such as the election of the sentinel writer. */
     private static final long RECOVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(10_000);

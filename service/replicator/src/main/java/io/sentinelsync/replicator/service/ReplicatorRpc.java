@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.service;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
@@ -34,7 +35,7 @@ final class ReplicatorRpc {
     static final RpcMethod<StreamId, RowCount[]> ESTIMATE_ROW_COUNTS =
             new RpcMethod<>("replicator.estimateRowCounts", Lane.BULK, STREAM_ID, Codec.ofJson(RowCount[].class));
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     /** A member's last applied checkpoint, and whether its node can lead. Earlier releases omit {@code isDiskLow}. */
     record MemberProbe(NodeId nodeId, long checkpointId, boolean canLead, boolean isDiskLow) {}

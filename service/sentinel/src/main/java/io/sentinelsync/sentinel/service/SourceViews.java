@@ -4,6 +4,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
@@ -27,7 +28,7 @@ final class SourceViews {
     private static final RpcMethod<Boolean, SourceView> GET_VIEW = new RpcMethod<>(
             "sentinel.getSourceView", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SourceView.class));
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     private final ClusterClient cluster;
     private final SourceAddress address;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.RpcMethod;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends reads to replicas, with one request per node, hedging and retries. Thread-safe. */
 public final class ReplicaRouter {
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration CALL_TIMEOUT = FailureTimeouts.scaleMillis(3000);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration DEMOTION_PERIOD = Duration.ofSeconds(1);

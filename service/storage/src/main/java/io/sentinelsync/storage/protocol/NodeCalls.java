@@ -4,6 +4,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.Rpc;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Calls storage nodes by ID. */
 public final class NodeCalls {
-    private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration STATISTICS_TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     private NodeCalls() {}
 

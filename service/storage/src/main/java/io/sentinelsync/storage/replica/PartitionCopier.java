@@ -3,6 +3,7 @@ package io.sentinelsync.storage.replica;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PartitionCopier {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionCopier.class);
-    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration OPEN_TIMEOUT = FailureTimeouts.scaleMillis(2000);
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 

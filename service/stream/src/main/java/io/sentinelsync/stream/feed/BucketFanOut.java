@@ -3,6 +3,7 @@ package io.sentinelsync.stream.feed;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
@@ -35,7 +36,7 @@ import java.util.function.Predicate;
  * methods that are not private are thread-safe and only signal that thread.
  */
 final class BucketFanOut implements AutoCloseable {
-    private static final int LEASE_TICKS = 30;
+    private static final int LEASE_TICKS = FailureTimeouts.scaleCount(30);
 
     /** A gateway that is further behind reads current state from storage instead of replaying history. */
     private static final int MAX_BACKLOG_ENTRIES = 10_000;

@@ -2,11 +2,10 @@ package io.sentinelsync.stream.feed;
 
 import static io.sentinelsync.core.FailureTimeouts.scaleMillis;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Backoff;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
@@ -37,7 +36,8 @@ final class BucketFeedClient implements BucketFeed {
     private static final Backoff SILENCE_BACKOFF =
             Backoff.createLinear(scaleMillis(300), scaleMillis(300), scaleMillis(2700));
 
-    private static final long LIVE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long LIVE_TIMEOUT_NANOS =
+            FailureTimeouts.scaleMillis(3000).toNanos();
     private static final long RENEWAL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 

@@ -1,6 +1,7 @@
 package io.sentinelsync.stream.feed;
 
 import io.sentinelsync.core.CoalescedRead;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.LeaderCache;
@@ -12,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 /** Reads one stream's head from its leader, for all connections of a node at once. */
 final class HeadReader {
     private static final RetryPolicy RETRY_POLICY =
-            new RetryPolicy(Duration.ofMillis(400), Duration.ofMillis(25), Duration.ofSeconds(5));
+            new RetryPolicy(FailureTimeouts.scaleMillis(400), Duration.ofMillis(25), FailureTimeouts.scaleMillis(5000));
 
     private final StreamId streamId;
     private final LeaderCache leader;

@@ -1,6 +1,7 @@
 package io.sentinelsync.stream.feed;
 
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -17,10 +18,10 @@ import java.util.function.Function;
 
 /** Finds the reachable member of a stream that applies entries first. */
 final class MemberLocator {
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PROBE_TIMEOUT = FailureTimeouts.scaleMillis(1000);
 
     /** How long a follower's response waits for the leader's, so that a silent member does not delay the search. */
-    private static final long LEADER_WAIT_MILLIS = 50;
+    private static final long LEADER_WAIT_MILLIS = FailureTimeouts.scaleCount(50);
 
     record LocatedMember(Address address, MemberRole role, long headIndex) {}
 
