@@ -11,8 +11,8 @@ import java.util.Arrays;
  * The token bucket from which all background work of one node takes its bytes. It has no I/O and no clock. Thread-safe.
  *
  * <p>The rate falls while this node's threads wait for a core or its logs wait for the disk, and otherwise grows. No signal
- * includes the source or another node, because less work on this node would not make those faster. Readers of the source
- * and reads at a spool's head are never charged. journal/background-budget.md has the measurements.
+ * includes the source or another node, because less work on this node would not make those faster. Work that must keep up
+ * with the source's writes is never charged. journal/background-budget.md has the measurements.
  */
 public final class BackgroundBudget {
     /** The period at which the node calls {@link #recordDelays}. */
@@ -20,8 +20,6 @@ public final class BackgroundBudget {
 
     /** The kinds of work, in descending priority. Each gets its floor even if the bucket is empty. */
     public enum Work {
-        /** Copies of spool segments and reads of a stream's backlog. */
-        SPOOL(3, 4e6),
         RESNAPSHOT(2, 2e6),
         /** Copies of storage partitions. */
         REPAIR(1, 2e6),

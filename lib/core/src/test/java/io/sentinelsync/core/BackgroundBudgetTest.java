@@ -81,15 +81,14 @@ class BackgroundBudgetTest {
         node.runSeconds(5);
         node.runSeconds(60);
 
-        assertThat(node.getRate(Work.SPOOL)).isBetween(32e6, 44e6);
-        assertThat(node.getRate(Work.RESNAPSHOT)).isBetween(15e6, 17e6);
+        assertThat(node.getRate(Work.RESNAPSHOT)).isBetween(16e6, 28e6);
         assertThat(node.getRate(Work.REPAIR)).isBetween(15e6, 17e6);
         assertThat(node.getRate(Work.FIRST_SNAPSHOT)).isBetween(7.5e6, 8.5e6);
 
         node.externalDelayNanos = 0;
         node.runSeconds(6);
         node.runSeconds(10);
-        assertThat(node.getRate(Work.SPOOL)).isGreaterThan(CAPACITY_BYTES_PER_SECOND / 2);
+        assertThat(node.getRate(Work.RESNAPSHOT)).isGreaterThan(CAPACITY_BYTES_PER_SECOND / 2);
     }
 
     @ParameterizedTest

@@ -7,7 +7,6 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
-import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.RateLimitedLogger;
@@ -33,20 +32,14 @@ final class ClusterEnvironment implements IngestEnvironment {
     private record Spools(SpoolPlacement placement, List<NodeId> nodes) {}
 
     private final ClusterClient cluster;
-    private final BackgroundBudget backgroundBudget;
     private final Consumer<Throwable> onFatalError;
     private final Executor executor;
     private final RateLimitedLogger logger = new RateLimitedLogger(ClusterEnvironment.class);
     private final AtomicLong nextId = new AtomicLong(new SecureRandom().nextLong(1, Long.MAX_VALUE / 2));
     private volatile @Nullable Spools spools;
 
-    ClusterEnvironment(
-            ClusterClient cluster,
-            BackgroundBudget backgroundBudget,
-            Consumer<Throwable> onFatalError,
-            Executor executor) {
+    ClusterEnvironment(ClusterClient cluster, Consumer<Throwable> onFatalError, Executor executor) {
         this.cluster = cluster;
-        this.backgroundBudget = backgroundBudget;
         this.onFatalError = onFatalError;
         this.executor = executor;
     }
@@ -101,11 +94,6 @@ final class ClusterEnvironment implements IngestEnvironment {
     @Override
     public long createReadId() {
         return nextId.getAndIncrement();
-    }
-
-    @Override
-    public BackgroundBudget getBackgroundBudget() {
-        return backgroundBudget;
     }
 
     @Override

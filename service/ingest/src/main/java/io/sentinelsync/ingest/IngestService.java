@@ -17,7 +17,6 @@ import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
-import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.DiskBudget;
@@ -111,7 +110,6 @@ public final class IngestService implements AutoCloseable {
             EventLog events,
             MeterRegistry meters,
             TraceLog trace,
-            BackgroundBudget backgroundBudget,
             Consumer<Throwable> onFatalError,
             Source source,
             SentinelClient sentinel,
@@ -126,7 +124,7 @@ public final class IngestService implements AutoCloseable {
         this.sentinel = sentinel;
         this.settings = settings;
         this.spoolSettings = spoolSettings;
-        environment = new ClusterEnvironment(cluster, backgroundBudget, onFatalError, pool);
+        environment = new ClusterEnvironment(cluster, onFatalError, pool);
         directory = new SpoolDirectory(settings.directory());
         SpoolMethods.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
         subscription = cluster.metadata().subscribe(snapshot -> executor.execute(this::reconcileSpool));

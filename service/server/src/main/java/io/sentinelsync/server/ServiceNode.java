@@ -136,7 +136,6 @@ public final class ServiceNode implements AutoCloseable {
                     events,
                     meters,
                     trace,
-                    member.getBackgroundBudget(),
                     member::reportFatalError,
                     source,
                     sentinel,

@@ -15,15 +15,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The window of a stream's reads, and the background budget, limit how fast events leave a spool. */
+/**
+ * Only the window of a stream's reads limits how fast events leave a spool. The documents arrive at 10 MB/s, which is more
+ * than the background budget of a contended node with one core.
+ */
 @ParameterizedClass(name = "seed={0}")
 @MethodSource("listSeeds")
 class SpoolFlowControlTest extends ScenarioTestBase {
     private static final int DOCUMENT_BYTES = 100_000;
     private static final int BACKLOG_DOCUMENT_COUNT = 400;
 
-    /** One core under contention gets 1 MB/s from the bucket and 4 MB/s from the floor, so 40 MB take 8 s. */
-    private static final Duration MIN_THROTTLED_DURATION = Duration.ofSeconds(6);
+    /** How far a stream or a copy may be behind when the writes end. */
+    private static final Duration MAX_LAG = Duration.ofSeconds(3);
 
     private final List<ModelSpool> spools = simulation.spools;
     private int writeCount;
@@ -44,24 +47,21 @@ class SpoolFlowControlTest extends ScenarioTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void chargesBacklogReadsToBudget(boolean chainsReads) {
+    void drainsBacklogWhileWritesExceedBudget(boolean chainsReads) {
         simulation.chainsReads = chainsReads;
+        spools.forEach(this::startContention);
         stream.getLeader().crashLeader();
         writeDocuments(BACKLOG_DOCUMENT_COUNT);
-        // Each node has its own budget, so only one serves the stream.
-        spools.subList(1, 3).forEach(spool -> spool.refusesReads = true);
-        startContention(spools.get(0));
-        loop.runFor(Duration.ofSeconds(5));
 
         stream.electLeader();
+        writeDocuments(2 * BACKLOG_DOCUMENT_COUNT);
 
-        assertThat(measureDuration(this::hasAppliedEveryWrite))
-                .isBetween(MIN_THROTTLED_DURATION, Duration.ofSeconds(40));
+        assertThat(measureDuration(this::hasAppliedEveryWrite)).isLessThan(MAX_LAG);
         assertConvergesWithoutResnapshot();
     }
 
     @Test
-    void chargesCopiesOfFinishedSegmentsToBudget() {
+    void copiesBacklogWhileWritesExceedBudget() {
         ModelSpool copy = spools.get(2);
         stream.getLeader().crashLeader();
         copy.crashSpool();
@@ -69,21 +69,10 @@ class SpoolFlowControlTest extends ScenarioTestBase {
 
         copy.startSpool();
         startContention(copy);
+        writeDocuments(2 * BACKLOG_DOCUMENT_COUNT);
 
-        assertThat(measureDuration(() -> copy.disk.getTotalBytes() >= (long) BACKLOG_DOCUMENT_COUNT * DOCUMENT_BYTES))
-                .isBetween(MIN_THROTTLED_DURATION.minusSeconds(1), Duration.ofSeconds(40));
-    }
-
-    /** The documents arrive at 10 MB/s, which is twice the budget. */
-    @Test
-    void doesNotThrottleStreamThatIsBrieflyBehind() {
-        spools.forEach(this::startContention);
-        loop.runFor(Duration.ofSeconds(1));
-
-        stream.getLeader().pauseLeader(Duration.ofMillis(700));
-        writeDocuments(3 * BACKLOG_DOCUMENT_COUNT);
-
-        assertThat(measureDuration(this::hasAppliedEveryWrite)).isLessThan(Duration.ofSeconds(3));
+        assertThat(measureDuration(() -> copy.disk.getTotalBytes() >= (long) writeCount * DOCUMENT_BYTES))
+                .isLessThan(MAX_LAG);
     }
 
     /** Each document exceeds a reply's limit by enough to end the chain, so the reads behind it are void. */

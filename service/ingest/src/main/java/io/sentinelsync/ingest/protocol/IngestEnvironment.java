@@ -1,6 +1,5 @@
 package io.sentinelsync.ingest.protocol;
 
-import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.rpc.RpcMethod;
 import java.time.Duration;
@@ -29,8 +28,6 @@ public interface IngestEnvironment {
 
     /** Returns a positive number that no other call on any node is likely to return. */
     long createReadId();
-
-    BackgroundBudget getBackgroundBudget();
 
     /** Reports an unexpected failure, after which the caller tries again. */
     void reportDefect(Throwable failure);

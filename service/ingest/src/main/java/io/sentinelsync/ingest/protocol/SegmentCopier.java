@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import io.sentinelsync.core.BackgroundBudget.Work;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -149,46 +148,27 @@ final class SegmentCopier {
             for (SegmentSummary summary : offer.segments()) {
                 result = result.thenCompose(unused ->
                         findMissingCounters().intersects(summary.counters().toRange())
-                                ? copySegment(peer, summary, summary.counters().first() < offer.recordingCounter())
+                                ? copySegment(peer, summary)
                                 : completedFuture(null));
             }
             return result;
         }
 
-        /** The segment that the peer is recording is not charged to the background budget. */
-        private CompletableFuture<?> copySegment(NodeId peer, SegmentSummary summary, boolean isCharged) {
+        private CompletableFuture<?> copySegment(NodeId peer, SegmentSummary summary) {
             long segmentId = summary.segmentId();
             Segment copy = spool.getSegment(segmentId);
             long offset = copy == null ? 0 : copy.getStoredBytes();
             if (offset >= summary.storedBytes()) {
                 return completedFuture(null);
             }
-            var admission = new CompletableFuture<Boolean>();
-            awaitBudget(isCharged, admission);
-            return admission
-                    .thenCompose(unused -> environment.callNode(
-                            peer, SpoolMethods.READ_BLOCKS, new BlockRequest(segmentId, offset), SpoolMethods.TIMEOUT))
+            return environment
+                    .callNode(peer, SpoolMethods.READ_BLOCKS, new BlockRequest(segmentId, offset), SpoolMethods.TIMEOUT)
                     .thenComposeAsync(
-                            blocks -> {
-                                long nowNanos = environment.getNanos();
-                                environment
-                                        .getBackgroundBudget()
-                                        .chargeBytes(Work.SPOOL, isCharged ? blocks.length() : 0, nowNanos);
-                                return blocks.length() > 0 && spool.appendCopy(segmentId, offset, blocks, nowNanos)
-                                        ? copySegment(peer, summary, isCharged)
-                                        : completedFuture(null);
-                            },
+                            blocks -> blocks.length() > 0
+                                            && spool.appendCopy(segmentId, offset, blocks, environment.getNanos())
+                                    ? copySegment(peer, summary)
+                                    : completedFuture(null),
                             environment.getExecutor());
-        }
-
-        private void awaitBudget(boolean isCharged, CompletableFuture<Boolean> admission) {
-            long waitNanos =
-                    isCharged ? environment.getBackgroundBudget().getWaitNanos(Work.SPOOL, environment.getNanos()) : 0;
-            if (waitNanos == 0) {
-                admission.complete(true);
-            } else {
-                environment.scheduleTask(waitNanos, () -> awaitBudget(true, admission));
-            }
         }
 
         private RangeSet<Long> findMissingCounters() {

@@ -273,8 +273,7 @@ public final class SpoolMethods {
     /** Registers every method. {@code node} returns the node's spool, or throws if there is none. */
     public static void registerHandlers(Registry registry, Supplier<SpoolNode> node) {
         for (RpcMethod<ReadRequest, ReadReply> method : Iterables.concat(READ_EVENTS, READ_BACKLOG)) {
-            registry.register(
-                    method, request -> node.get().getServer().readEvents(request, method.lane() == Lane.BULK));
+            registry.register(method, request -> node.get().getServer().readEvents(request));
         }
         registry.register(AWAIT_HEAD, request -> node.get().getServer().awaitHead(request));
         registry.register(OFFER_SEGMENTS, request -> node.get().getCopier().offerSegments(request));

@@ -113,7 +113,7 @@ public final class SpoolNode implements AutoCloseable {
         this.random = random;
         peers = new SpoolPeers(nodeId, environment);
         server = new SpoolServer(
-                spool, peers, environment, streamId -> this.streamFilters.get(streamId), settings.fetchInterval());
+                spool, environment, streamId -> this.streamFilters.get(streamId), settings.fetchInterval());
         copier = new SegmentCopier(spool, peers, environment);
         heldCounters = CounterRange.listRanges(spool.getHeldCounters());
         recentCounters.add(0L);

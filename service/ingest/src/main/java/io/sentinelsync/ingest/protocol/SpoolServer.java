@@ -10,8 +10,6 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sentinelsync.core.BackgroundBudget;
-import io.sentinelsync.core.BackgroundBudget.Work;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
@@ -40,7 +38,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves streams from one spool. A request waits until the spool has a new sentinel event for it. Thread-safe. */
+/**
+ * Serves streams from one spool. A request waits until the spool has a new sentinel event for it. Thread-safe.
+ *
+ * <p>No rate limit applies, because a stream that is limited to less than its write rate never confirms again.
+ */
 final class SpoolServer {
     /** With this many events waiting, a reply is not delayed for more. */
     private static final int BACKLOG_EVENT_COUNT = 1000;
@@ -52,11 +54,7 @@ final class SpoolServer {
     private static final long MAX_SCANNED_BYTES = 16 << 20;
     private static final int MAX_SCAN_FACTOR = 16;
 
-    /** A stream that waits for the background budget still advances, so that it does not take the spool for stuck. */
-    private static final int MIN_REPLY_BYTES = 64 << 10;
-
     private final Spool spool;
-    private final SpoolPeers peers;
     private final IngestEnvironment environment;
     private final Function<StreamId, @Nullable StreamFilter> streamFilters;
     private final long fetchIntervalNanos;
@@ -77,18 +75,16 @@ final class SpoolServer {
 
     SpoolServer(
             Spool spool,
-            SpoolPeers peers,
             IngestEnvironment environment,
             Function<StreamId, @Nullable StreamFilter> streamFilters,
             Duration fetchInterval) {
         this.spool = spool;
-        this.peers = peers;
         this.environment = environment;
         this.streamFilters = streamFilters;
         fetchIntervalNanos = fetchInterval.toNanos();
     }
 
-    CompletableFuture<ReadReply> readEvents(ReadRequest request, boolean isBacklog) {
+    CompletableFuture<ReadReply> readEvents(ReadRequest request) {
         CompletableFuture<Continuation> next = continuations.getUnchecked(request.id());
         CompletableFuture<Continuation> previous = request.previousId() == 0
                 ? completedFuture(new Continuation(request.sentinel(), request.offset(), BACKLOG_EVENT_COUNT))
@@ -98,7 +94,7 @@ final class SpoolServer {
                     var read = new ReadRequest(
                             request.streamId(), start.sentinel(), start.offset(), request.maxBytes(), 0, 0);
                     // The next read starts before this reply is encoded, so the two run on different threads.
-                    return awaitReply(read, isBacklog, start.dueEventCount()).thenApply(reply -> {
+                    return awaitReply(read, start.dueEventCount()).thenApply(reply -> {
                         if (!reply.endsChain(request.maxBytes())) {
                             next.complete(continueAfter(read, reply));
                         }
@@ -130,7 +126,7 @@ final class SpoolServer {
         return new Continuation(sentinel, reply.nextOffset(), Math.min(dueEventCount, BACKLOG_EVENT_COUNT));
     }
 
-    private CompletableFuture<ReadReply> awaitReply(ReadRequest request, boolean isBacklog, long dueEventCount) {
+    private CompletableFuture<ReadReply> awaitReply(ReadRequest request, long dueEventCount) {
         StreamFilter filter = streamFilters.apply(request.streamId());
         if (filter == null) {
             // The node's metadata is behind, so it cannot tell whether it holds the position.
@@ -139,26 +135,9 @@ final class SpoolServer {
                     "The spool does not know streamId=%s.".formatted(request.streamId())));
         }
         long dueNanos = environment.getNanos() + fetchIntervalNanos;
-        // A stream that is only briefly behind is not background work: the budget can be below its write rate.
-        boolean isCharged = isBacklog && peers.isLagging(request.sentinel().counter());
-        BackgroundBudget budget = environment.getBackgroundBudget();
-        BooleanSupplier isAdmitted = () -> !isCharged || budget.getWaitNanos(Work.SPOOL, environment.getNanos()) == 0;
-        var reduced = new ReadRequest(
-                request.streamId(),
-                request.sentinel(),
-                request.offset(),
-                Math.min(MIN_REPLY_BYTES, request.maxBytes()),
-                0,
-                0);
         return submitRequest(
-                () -> isAdmitted.getAsBoolean() && isReadReady(request, filter, dueNanos, dueEventCount),
-                () -> {
-                    ReadReply reply = serveRead(isAdmitted.getAsBoolean() ? request : reduced, filter);
-                    if (isCharged) {
-                        budget.chargeBytes(Work.SPOOL, EventCodec.estimateSize(reply.events()), environment.getNanos());
-                    }
-                    return reply;
-                },
+                () -> isReadReady(request, filter, dueNanos, dueEventCount),
+                () -> serveRead(request, filter),
                 environment.getExecutor());
     }
 

@@ -92,7 +92,6 @@ final class ReplicatorNode implements AutoCloseable {
                 member.getEventLog(),
                 meters,
                 trace,
-                member.getBackgroundBudget(),
                 member::reportFatalError,
                 interruptibleSource,
                 sentinel,
