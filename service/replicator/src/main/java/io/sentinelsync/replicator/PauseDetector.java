@@ -3,8 +3,9 @@ package io.sentinelsync.replicator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Tells a periodic task that its process has just resumed from a pause. Everything that the process last heard from other
- * nodes is then as old as the pause, so they would all appear to be behind. No I/O or clock. Not thread-safe.
+ * Tells a periodic task that its process has just resumed from a pause. Everything that the process last heard from
+ * other nodes is then as old as the pause, so without this detector all of them would appear to be behind. No I/O or
+ * clock. Not thread-safe.
  */
 public final class PauseDetector {
     private static final long MIN_PAUSE_NANOS = SECONDS.toNanos(1);

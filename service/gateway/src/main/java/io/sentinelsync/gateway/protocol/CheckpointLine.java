@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Announces a checkpoint, in full or as a difference from the previous announcement. Its write checkpoint is always its
- * own ID, which is why the service stores nothing per client.
+ * Announces a checkpoint, in full or as a difference from the previous announcement. The line's write checkpoint always
+ * equals its checkpoint ID, so the service need not store a write checkpoint for each client.
  *
  * @param buckets all buckets, or the new and changed ones in a difference
  * @param streams null in a difference

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** The HTTP content codings, in order of preference. None keeps a compression window per connection. */
+/** The HTTP content codings, in order of preference. No coding keeps a compression window for each connection. */
 public enum Compression {
     GZIP,
     ZSTD,

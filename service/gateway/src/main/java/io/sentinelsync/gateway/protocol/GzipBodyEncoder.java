@@ -12,8 +12,9 @@ import java.util.zip.Deflater;
 /**
  * Builds one gzip member (RFC 1952) from DEFLATE blocks that do not refer to each other.
  *
- * <p>A Deflater per connection would take 256 KiB, and SDKs offer gzip by default. Here a connection keeps only a CRC.
- * Downloads are compressed once for all recipients; live lines go into stored blocks, which cost no CPU.
+ * <p>SDKs offer gzip by default, and a Deflater for each connection would take 256 KiB. With independent blocks, a
+ * connection keeps only a CRC. A download is compressed once for all its recipients, and live lines are sent as
+ * uncompressed blocks, which cost no CPU.
  */
 final class GzipBodyEncoder implements BodyEncoder {
     private static final Bytes HEADER = Bytes.wrap(HexFormat.of().parseHex("1f8b08000000000000ff"));

@@ -15,9 +15,10 @@ import java.util.concurrent.Executor;
 /**
  * Finds, for a connecting client, a checkpoint ID that is no lower than any that its user can have seen (I7).
  *
- * <p>That is the highest head of the streams that may have served the user. If a stream to which the user is no longer
- * routed does not report its head, a checkpoint request replaces it: the answer is a bump that started after the connect,
- * and exceeds that stream's fence, so it is above every checkpoint that either stream had published by then.
+ * <p>Normally that ID is the highest head of the streams that may have served the user. If a stream to which the user
+ * is no longer routed does not report its head, this class makes a checkpoint request and uses the answer instead. The
+ * answer is the ID of a bump that started after the connect, and it exceeds that stream's fence. So it is above every
+ * checkpoint that either stream had published at the connect.
  */
 final class AdmissionBounds {
     /** {@code heads} lacks a stream whose head was replaced by a checkpoint request. */

@@ -5,8 +5,9 @@ import io.sentinelsync.gateway.GatewayLimits;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A node's budget for its sessions' bucket sets, over all rule sets: their memory, and the work of resolving large ones.
- * Large sessions cannot exhaust either for small ones. Thread-safe.
+ * Limits, over all rule sets of a node, the memory of the sessions' bucket sets and the work of resolving large ones. A
+ * part of the memory is reserved for small sessions, and the work limit does not apply to them, so large sessions
+ * cannot lock them out. Thread-safe.
  */
 public final class BucketBudget {
     /** The memory of a subscription to a bucket that no other session shares, rounded up. */

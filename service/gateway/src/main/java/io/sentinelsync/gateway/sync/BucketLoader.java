@@ -15,7 +15,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Reads newly subscribed buckets from storage, in batches. Its concurrency limit also paces the recovery from a feed gap. */
+/**
+ * Reads newly subscribed buckets from storage, in batches. After a gap in the feed, every bucket must be read again, so
+ * the limit on concurrent batches also sets the pace of that recovery.
+ */
 final class BucketLoader {
     private static final int MAX_BATCH_SIZE = 512;
     private static final int MAX_ACTIVE_BUCKETS = 8192;

@@ -24,7 +24,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One session's bucket set: as resolved from its rules and lookups, and as last announced to the tablet. */
+/**
+ * Holds two versions of one session's bucket set: the one resolved from its rules and lookups, and the one last
+ * announced to the client.
+ */
 final class BucketSelection {
     private final RequestContext context;
     /** Empty after the first announcement, on which the tablet deletes every bucket that is not listed. */

@@ -21,11 +21,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's in-memory state of one subscribed bucket: its summary, its most recent operations and,
- * for a lookup bucket, its rows. A {@code find} method returns null if the answer needs an evicted operation.
+ * A gateway's in-memory state of one subscribed bucket: its summary, its most recent operations and, for a lookup
+ * bucket, its rows. A {@code find} method returns null if the answer needs an evicted operation.
  *
- * <p>The feed supplies the operations after the subscription's position, and one storage read at exactly that position
- * supplies the rest. Operations that arrive before the read returns are therefore neither lost nor counted twice.
+ * <p>The feed supplies the operations after the log position at which the bucket was subscribed. One storage read at
+ * exactly that position supplies the state before them. Operations that arrive before the read returns are therefore
+ * neither lost nor counted twice.
  */
 final class BucketState {
     /** A line ends with the operation that takes it to this size. */

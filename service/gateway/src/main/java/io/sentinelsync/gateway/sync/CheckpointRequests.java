@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
  * the user has committed the nonce at that ID or later, or is sealed below it. Each of those streams then lists the
  * user key in its feed, which makes the gateway that holds the tablet's connection complete a checkpoint that high.
  *
- * <p>A stream to which the user is not routed, and that trails by a timeout, is bypassed: it gets a {@link StreamFence},
- * and the answer exceeds that fence. Its head would not do as the bound, because after a restore of the source its log
- * and its backlog can hold higher checkpoints that lack the user's write.
+ * <p>If the user is not routed to a stream, and that stream has not committed the nonce within a timeout, the gateway
+ * bypasses it: the stream gets a {@link StreamFence}, and the answer exceeds that fence. Exceeding the stream's head
+ * would not suffice. After a restore of the source, the stream's log and backlog can hold checkpoints above its head
+ * that lack the user's write.
  */
 final class CheckpointRequests {
     private static final long FIRST_RESEND_NANOS = MILLISECONDS.toNanos(500);

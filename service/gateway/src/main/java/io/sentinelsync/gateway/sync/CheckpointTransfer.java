@@ -18,10 +18,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one tablet to one checkpoint: resolves its buckets there, announces them, sends their data and completes (I6).
+ * Takes one client to one checkpoint. It resolves the client's buckets at that checkpoint, announces them, sends their
+ * data and then completes the checkpoint (I6).
  *
- * <p>Each input comes from memory if it can, and otherwise from storage at the same checkpoint. The live path is the
- * case in which the first {@link #advanceState} finds everything in memory.
+ * <p>Each step uses the gateway's memory if that has the data, and otherwise reads storage at the same checkpoint. Live
+ * updates need no separate code: for them, the first {@link #advanceState} finds everything in memory.
  */
 final class CheckpointTransfer {
     /** Lines are collected up to this size, so that a small catch-up is still one socket write. */

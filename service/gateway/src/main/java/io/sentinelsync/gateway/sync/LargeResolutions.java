@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a hub's large bucket resolutions on a worker, because one can take longer than a confirmation may. Sessions take
- * turns, so that each resolution is charged to the work limits before the next one starts.
+ * Runs a hub's large bucket resolutions on a worker, because on the executor one of them could delay confirmations.
+ * Only one resolution runs at a time, so that each resolution is charged to the work limits before the next one starts.
  */
 final class LargeResolutions {
     private final SyncEnvironment environment;

@@ -10,11 +10,13 @@ import java.util.Map;
 import java.util.Queue;
 
 /**
- * Tells a lost checkpoint request from one that a lagging stream has not reached yet. It affects liveness only.
+ * Tells a lost checkpoint request from one that a lagging stream has not reached yet. A wrong decision can delay an
+ * answer but cannot make it early.
  *
  * <p>A timeout cannot tell them apart, and resending the requests of a lagging stream enlarges the bumps that every
  * stream must read. Stamps normally reach the source in the order in which they were sent, so a request counts as lost
- * once the stream has committed a later one. Without other requests, a probe with a new nonce is that later one.
+ * once the stream has committed a later one. If no later request exists, the gateway sends a probe with a new nonce for
+ * that purpose.
  */
 final class LossDetector {
     private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);

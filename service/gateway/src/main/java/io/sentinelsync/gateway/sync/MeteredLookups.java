@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the work and the memory of one bucket resolution, and aborts it if it becomes large without permission. */
+/**
+ * Measures the work and the memory of one bucket resolution, and aborts it if it becomes large and the caller has not
+ * allowed a large one.
+ */
 final class MeteredLookups implements LookupSource {
     /** Subscribing a bucket, loading its summary and announcing it cost about as much as ten joined rows. */
     private static final int WORK_UNITS_PER_BUCKET = 10;

@@ -8,8 +8,9 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Decides how long one stream's operations stay in memory. A session that needs an evicted operation reads storage, which
- * costs far more and waits for storage to apply it. Each collection pause, however, copies the operations that are kept.
+ * Decides how long one stream's operations stay in memory. A short retention makes sessions read evicted operations
+ * from storage, which costs far more and waits until storage has applied them. A long retention lengthens garbage
+ * collection pauses, because each pause copies the retained operations.
  */
 final class OperationRetention {
     /** Lets a session that ends a download, or that waits for its turn, continue from memory. */

@@ -10,8 +10,8 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
- * The serial executor of a hub. After each task it advances the sessions that have a confirmation due. Other
- * sessions and background tasks run in slices.
+ * The serial executor of a hub. After each task it first advances the sessions whose clients wait for a confirmation.
+ * Other sessions and background tasks run in short time slices.
  */
 final class SessionScheduler extends SlicedWork implements Executor {
     private final Executor executor;

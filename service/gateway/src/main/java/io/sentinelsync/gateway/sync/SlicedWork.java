@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
- * One kind of work that an event loop does in short slices. The loop polls for I/O and runs its other tasks between them, so
- * any amount of this work delays a confirmation by only a slice.
+ * One kind of work that an event loop does in short slices. The loop polls for I/O and runs its other tasks between the
+ * slices, so any amount of this work delays a confirmation by at most one slice.
  */
 public abstract class SlicedWork {
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);

@@ -21,8 +21,8 @@ import java.util.Set;
  * Follows a rule set's routing record: keeps a view of each stream that may serve a tablet, and decides which one does.
  *
  * <p>A connected tablet moves only after the new stream has committed a barrier that was requested after the routing
- * change. Otherwise a stream that is stalled, or has not noticed a restore of the source, could complete a high
- * checkpoint that lacks a write which the other stream has confirmed.
+ * change. Without that wait, a stream that is stalled, or has not noticed a restore of the source, could complete a
+ * high checkpoint that lacks a write which the other stream has confirmed.
  */
 final class StreamRouter {
     /** How long a connect or a checkpoint request waits for a stream to which its user is not routed. */

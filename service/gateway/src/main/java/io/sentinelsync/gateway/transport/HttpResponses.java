@@ -16,7 +16,10 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import java.util.Map;
 
-/** Builds the client protocol's responses. Any origin may read them, because tokens are never ambient credentials. */
+/**
+ * Builds the client protocol's responses. CORS lets any origin read them. That is safe because a browser never attaches
+ * the token by itself, as it would a cookie.
+ */
 final class HttpResponses {
     private HttpResponses() {}
 

@@ -11,8 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /**
- * Requests of one kind that an event loop has read and not started. The loop prefers the requests in progress, so this queue
- * grows when the node is overloaded, and then refuses new requests before their tokens cost anything. Confined to the loop.
+ * Requests of one kind that an event loop has read and not started. The loop prefers the requests in progress, so this
+ * queue grows when the node is overloaded. It then refuses new requests before the node spends CPU time on verifying
+ * their tokens. Confined to the loop.
  */
 final class RequestQueue extends EventLoopWork {
     static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);

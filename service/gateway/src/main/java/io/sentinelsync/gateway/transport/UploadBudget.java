@@ -9,8 +9,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the memory of a node's requests until they are parsed. Requests whose user is unknown have a budget of their
- * own, and each user has a share of the other, so that neither can block another user's request. Thread-safe.
+ * Bounds the memory of a node's requests until they are parsed. Requests whose token is not verified yet share one
+ * budget. Verified requests share a second one, of which each user can take only a part. So neither an anonymous client
+ * nor one user can block another user's request. Thread-safe.
  */
 public final class UploadBudget {
     /** The smallest receive buffer that an incomplete request retains. */

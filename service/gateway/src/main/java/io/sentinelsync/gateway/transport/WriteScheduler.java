@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * The connections of one event loop that have lines to write. Confirmations go first. Connections whose lines need a
- * worker wait here and not in the workers' queue, where a confirmation could not overtake them.
+ * The connections of one event loop that have lines to write. Confirmations are written first. A connection whose lines
+ * must be encoded by a worker waits here, because a confirmation could not overtake it in the workers' queue.
  */
 final class WriteScheduler extends EventLoopWork {
     private static final int MAX_CONCURRENT_ENCODINGS = 4;

@@ -11,9 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Index changes in the order of their arrival, in one array, so that the garbage collector has no objects to copy. Only
- * lookups maintain its hash table, so a follower, which does not read its index, only appends. Not thread-safe, except that
- * {@link #listLatestChanges} may run beside {@link #findChange}.
+ * Index changes in the order of their arrival, in one array, so that the garbage collector has no objects to copy. The
+ * buffer's hash table is updated only when a change is looked up. A follower never reads its index, so it pays only for
+ * the appends. Not thread-safe, except that {@link #listLatestChanges} may run beside {@link #findChange}.
  */
 final class ChangeBuffer {
     private static final long HASH_MASK = -1L << Integer.SIZE;

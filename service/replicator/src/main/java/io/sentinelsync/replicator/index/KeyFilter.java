@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bloom filters of the document keys of one index. Most changes concern documents outside a stream's rules, and RocksDB
- * needs a cache lookup per file to find that a key is absent. A collection's filter is built once such reads have cost about
- * as much as a scan of its keys, so large collections with few changes, and members that have never led, have none.
- * Thread-safe.
+ * needs a cache lookup per file to find that a key is absent. A collection's filter is built only when such reads have
+ * cost about as much as a scan of the collection's keys. So a large collection with few changes has no filter, and
+ * neither has a member that has never led. Thread-safe.
  */
 final class KeyFilter {
     static final int MISSES_PER_CHECK = 10_000;

@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the row locations of recently written documents in eight bytes each, so that an update that moves no row
- * needs no index read. A general cache would take ten times that, in objects that the collector must trace.
+ * needs no index read. A general cache would take ten times that, in objects that the garbage collector must trace.
  *
  * <p>A key's hash selects a set of slots, most recent first. A slot holds an 8-bit tag of the key, unique in its set,
- * and a 56-bit hash of key and locations. For any thread but the writer, a result is only a hint.
+ * and a 56-bit hash of key and locations. Only the thread that writes the cache can rely on a result; other threads
+ * must treat it as a hint.
  */
 final class LocationCache {
     private static final int SET_SIZE = 4;

@@ -21,9 +21,9 @@ import java.util.function.ToLongBiFunction;
  * Counts, for each table, the documents that have a row in it, and reads a bounded part of the index to do so.
  *
  * <p>A collection with a small index is read whole. Otherwise its key range is halved repeatedly, and each half gets a
- * share of the evenly spaced sample points in proportion to its estimated bytes. A small range that has a point is read,
- * and weighted by the inverse of its chance to have one. Wrong byte estimates therefore add noise but no bias. Not
- * thread-safe.
+ * share of the evenly spaced sample points in proportion to its estimated bytes. Each small range that contains a
+ * sample point is read, and its count is divided by the probability that it contains one. Wrong byte estimates
+ * therefore add noise but no bias. Not thread-safe.
  */
 public final class RowCountEstimator {
     private static final long SAMPLE_BYTES = 64 << 10;

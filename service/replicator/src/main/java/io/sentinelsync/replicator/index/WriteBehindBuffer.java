@@ -11,9 +11,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Collects the index changes of many log entries, and writes them as one sorted batch on another thread. The few keys of
- * one entry are scattered over RocksDB's skip list, so each would miss the processor's cache on most levels. A batch holds
- * whole entries, so the database always has the state after some entry. Thread-safe, with one thread that adds changes.
+ * Collects the index changes of many log entries, and writes them as one sorted batch on another thread. The few keys
+ * of one entry are scattered over RocksDB's skip list, so inserting them entry by entry would miss the processor's
+ * cache on most of the list's levels. A batch holds whole entries, so the database always has the state after some
+ * entry. Thread-safe, with one thread that adds changes.
  */
 final class WriteBehindBuffer {
     private static final Logger LOG = LoggerFactory.getLogger(WriteBehindBuffer.class);

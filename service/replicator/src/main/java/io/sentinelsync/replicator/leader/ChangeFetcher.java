@@ -20,9 +20,10 @@ import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one cursor on one thread and sequences its events in order. The shared pool evaluates the later slices of a batch
- * meanwhile. This thread evaluates each slice that the pool has not started, so a live stream never queues behind another
- * stream's backlog, and a batch of one slice needs no hand-off.
+ * Reads one cursor on one thread and sequences its events in order. It divides each batch into slices, and a pool that
+ * all streams share evaluates the later slices in parallel. This thread evaluates each slice that the pool has not
+ * started yet. So a current stream never waits behind another stream's backlog, and a batch of one slice never changes
+ * threads.
  */
 final class ChangeFetcher implements Runnable {
     private static final int SLICE_BYTES = 64 << 10;

@@ -10,7 +10,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** The threads and the memory that the streams of a node share. Memory is divided, so no stream waits for another. */
+/**
+ * The threads and the memory that the streams of a node share. Each stream gets its own share of the memory, so no
+ * stream waits for another to release some.
+ */
 public final class NodeResources implements AutoCloseable {
     private static final long MAX_APPEND_BYTES = 32 << 20;
     private static final long MAX_REPLY_BYTES = 3_500_000;

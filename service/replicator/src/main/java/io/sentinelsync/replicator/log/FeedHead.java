@@ -8,8 +8,9 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands each accepted entry to the feeds once, in order: when the leader learns that it is committed, or else when it is
- * applied. So the head can be a few entries ahead of the document index. Thread-safe.
+ * Passes each accepted entry to the feeds once, in order. The leader passes an entry as soon as it learns that the
+ * entry is committed; any other entry is passed when it is applied. So the head can be a few entries ahead of the
+ * document index. Thread-safe.
  */
 final class FeedHead {
     /** An entry that follows the previous accepted one, and the state after it. */

@@ -6,8 +6,8 @@ import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ResumeToken;
 
 /**
- * Where a stream continues. A source can accept a token and still skip or repeat events, so the position also says what
- * the reopened cursor must deliver.
+ * Where a stream continues. A source can accept a token and still skip or repeat events, so the position also
+ * identifies the events that a reopened cursor must deliver first.
  *
  * @param token the token of the sentinel event before {@code sentinel}
  * @param sentinel the last sentinel event

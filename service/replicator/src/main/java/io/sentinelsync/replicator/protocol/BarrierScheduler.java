@@ -9,8 +9,9 @@ import io.sentinelsync.sentinel.Stamp;
 import java.util.random.RandomGenerator;
 
 /**
- * A stream's own barriers: requested, then issued, then observed. One is outstanding at a time. Each has a random nonce
- * that is created after the requests that it serves, so no earlier bump can satisfy it (I1).
+ * Schedules a stream's own barriers. A barrier is first requested, then issued to the sentinel writer, and then
+ * observed in the change stream. Only one is outstanding at a time. Its random nonce is created after the requests that
+ * it serves, so no earlier bump can satisfy them (I1).
  */
 final class BarrierScheduler {
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(250);

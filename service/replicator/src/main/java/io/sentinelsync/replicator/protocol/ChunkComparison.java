@@ -15,10 +15,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a chunk's digest with one page of the index. It takes no lock, so the comparisons of a stream run in parallel
- * and beside its events. Call {@link #compareHashes} and then {@link #attachRows}, on any thread.
+ * Compares a chunk's digest with one page of the index. It takes no lock, so the comparisons of a stream run in
+ * parallel and beside its events. Call {@link #compareHashes} and then {@link #attachRows}, on any thread.
  *
- * <p>The result is right for every key that no event has touched since the chunk's low watermark, and only those are merged.
+ * <p>The result is correct only for keys that no event has changed since the chunk's low watermark, so the stream
+ * merges only those keys.
  */
 public final class ChunkComparison {
     /** A key whose index record, {@code previous}, differs from the chunk's, {@code current}. */

@@ -20,8 +20,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one {@link ChunkScan} going on each channel that has pending ranges. A digest is small, so all channels wait at their
- * workers at once, where they meet the requests of other streams. Only comparisons, which fetch rows, wait for memory.
+ * Keeps one {@link ChunkScan} in progress on each channel that has pending ranges. A digest needs little memory, so the
+ * requests of all channels can wait at their workers at the same time, and a worker can combine them with the requests
+ * of other streams. Only comparisons wait for free memory, because they fetch rows.
  */
 final class ChunkScheduler {
     /** Beyond this, the chunk that has to remember the most events is read again. */

@@ -2,7 +2,10 @@ package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.replicator.ReplicatorSettings;
 
-/** Decides when data and a newer resume token are worth a log entry. Checkpoint requests do not wait for it. */
+/**
+ * Decides when unpublished operations or a newer resume token justify a log entry. An entry that answers a checkpoint
+ * request is appended without waiting for this class.
+ */
 final class CommitPacer {
     private final long checkpointIntervalNanos;
     private final long keepaliveNanos;

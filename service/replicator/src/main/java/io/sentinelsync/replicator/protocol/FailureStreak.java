@@ -11,7 +11,10 @@ import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.SourceException;
 import org.jspecify.annotations.Nullable;
 
-/** Consecutive failures of one activity. They become a stall when they last, or at once if an operator must act. */
+/**
+ * Consecutive failures of one activity. The stream reports a stall when the failures have continued for some time, or
+ * at once if only an operator can remove their cause.
+ */
 final class FailureStreak {
     private final long stallTimeoutNanos;
     private @Nullable Reason lastReason;

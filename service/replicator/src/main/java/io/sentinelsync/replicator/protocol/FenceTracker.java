@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether the stream's {@link StreamFence} lets it publish a checkpoint.
  *
- * <p>While the fence holds, gateways confirm edits without this stream. After it is lifted, the stream's backlog can
- * still hold sentinel events with higher IDs than those answers, from a history that a restore of the source has
- * discarded. So the stream first observes a barrier that it issued after the lift, which follows every such edit.
+ * <p>While the fence holds, gateways confirm edits without this stream. After the fence is lifted, the stream's backlog
+ * can still hold sentinel events from a history that a restore of the source has discarded. Their IDs can exceed those
+ * answers although they lack the edits. So the stream publishes again only after it has observed a barrier that it
+ * issued after the lift, because every such edit precedes that barrier.
  */
 final class FenceTracker {
     private final StreamId streamId;

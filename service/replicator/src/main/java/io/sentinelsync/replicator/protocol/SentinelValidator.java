@@ -7,7 +7,10 @@ import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.SentinelVerdict;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a stream may use a sentinel event, and reports damage until a later epoch arrives. */
+/**
+ * Decides whether a stream may use a sentinel event, and whether the event shows that the sentinel is damaged. It keeps
+ * reporting the damage until an event of a later epoch arrives.
+ */
 final class SentinelValidator {
     private final StreamEffects effects;
     private SentinelVerdict.@Nullable Damaged lastDamage;

@@ -20,12 +20,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the document index equal to the source while the stream keeps applying events. It scans every collection that it
- * has no identity for, so a snapshot starts by clearing the identities of its scope.
+ * Makes the document index equal to the source while the stream keeps applying events. It scans every collection whose
+ * identity the stream has not recorded. So a snapshot starts by clearing the recorded identities of the collections in
+ * its scope.
  *
  * <p>A collection that appears while the stream is STREAMING is scanned too. If inserts created it, the scan finds no
- * difference and tablets notice nothing. A difference means an unreported rename or drop, and causes a re-snapshot.
- * The keys that {@link TruncationDetector} misses in the source are verified in the same way.
+ * difference and tablets notice nothing. A difference means an unreported rename or drop, and causes a re-snapshot. The
+ * keys that {@link TruncationDetector} misses in the source are verified in the same way.
  */
 final class SnapshotScanner {
     /** A smaller re-snapshot would lose more by waiting for other streams than the source would gain. */

@@ -8,7 +8,10 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Starts, widens and restarts the snapshots of a {@link StreamProtocol}, after lost events or for new rules, and logs that. */
+/**
+ * Starts, widens and restarts the snapshots of a {@link StreamProtocol}, when events were lost or the rules change, and
+ * records each such transition in the stream's log.
+ */
 public final class SnapshotTransitions {
     private final Sequencer sequencer;
     private final SnapshotScanner scanner;

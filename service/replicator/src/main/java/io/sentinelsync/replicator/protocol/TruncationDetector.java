@@ -19,13 +19,13 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Searches for documents that the source removed without events while their collection kept its identity, as DocumentDB's
- * {@code $out} does. After each poll it probes the next page of one collection's indexed keys. The collections take turns,
- * so a small one is checked often however large the others are.
+ * Searches for documents that the source removed without events while their collection kept its identity, as
+ * DocumentDB's {@code $out} does. After each poll it probes the next page of one collection's indexed keys. It probes
+ * the collections in turn, so a small one is checked often however large the others are.
  *
  * <p>A probe is not ordered against the events, so a missing key can also be a delete that the stream has yet to apply.
- * A page with missing keys is therefore probed again after a barrier, by which the stream has applied every such delete.
- * The caller scans the range of the keys that were missing both times, and that scan decides.
+ * A page with missing keys is therefore probed again after a barrier, by which the stream has applied every such
+ * delete. The caller scans the range of the keys that were missing both times, and only that scan proves a removal.
  */
 final class TruncationDetector {
     private static final int MAX_KEY_COUNT = 500;

@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Splits collections into ranges, one for each channel. A split is a random sample, and streams share reads only where their
- * ranges have the same channel, so one worker makes the split of a collection for all streams. Thread-safe; every method blocks.
+ * Splits collections into ranges, one for each channel. The boundaries come from a random sample, so two splits of one
+ * collection differ. Streams can share a read only if they assign its keys to the same channel, so one worker splits
+ * each collection for all streams. Thread-safe; every method blocks.
  */
 public final class CollectionSplitter {
     private static final int MIN_DOCUMENTS_PER_RANGE = 10_000;

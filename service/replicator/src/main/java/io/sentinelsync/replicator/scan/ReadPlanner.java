@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the next read on one channel. It has no I/O and no clock.
  *
- * <p>The stream that has waited longest gets the keys that most streams need, and the read waits until all of those have asked.
- * A stream that starts late therefore joins the others where they are, and reads the keys that it missed at the end.
+ * <p>The planner serves the stream that has waited longest. Among that stream's ranges it chooses the keys that the
+ * most streams need, and it delays the read until all of those streams have asked for them. A stream that starts late
+ * therefore joins the others where they are, and reads the keys that it missed at the end.
  */
 final class ReadPlanner {
     static final Comparator<Participant> PRIORITY = Comparator.comparing(

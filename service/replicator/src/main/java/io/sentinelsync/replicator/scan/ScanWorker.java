@@ -32,11 +32,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads chunks for the leaders of all streams, and evaluates each stream's rules on them. It stores nothing: the leaders log
- * the progress, and ask again when a worker fails. Thread-safe.
+ * Reads chunks for the leaders of all streams, and evaluates each stream's rules on them. It stores nothing: the
+ * leaders log the progress, and ask again when a worker fails. Thread-safe.
  *
- * <p>A request never joins a read that has started. A restore from backup can undo what that read saw after the stream has
- * reopened its cursor, and the sentinel's counter in the chunk would still look recent enough.
+ * <p>A request never joins a read that has already started. Otherwise the source could be restored from a backup after
+ * the read, and the stream could reopen its cursor and then receive the chunk. The chunk would hold rows that the
+ * restore has undone, and its sentinel counter would still look recent enough.
  */
 public final class ScanWorker {
     private static final long TIMER_PERIOD_NANOS = MILLISECONDS.toNanos(50);

@@ -9,7 +9,10 @@ import io.sentinelsync.sentinel.StreamFence;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Bounds the checkpoints of a stream whose log cannot, with a {@link StreamFence}. */
+/**
+ * Records an upper bound on a stream's checkpoint IDs as a {@link StreamFence}, for a stream whose log may be
+ * incomplete or lost.
+ */
 final class CheckpointBounds {
     private CheckpointBounds() {}
 

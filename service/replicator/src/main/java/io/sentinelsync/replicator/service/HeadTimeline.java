@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Samples of the sentinel's counter in the source, oldest first. They turn a stream's distance from the head into a time.
- * They are metadata, so that time survives pauses, restarts and changes of leader. It drives no safety decision (I2).
+ * Samples of the sentinel's counter in the source, oldest first. They convert the number of bumps by which a stream is
+ * behind into a lag in time. They are stored in the metadata, so the lag survives pauses, restarts and changes of
+ * leader. No safety decision depends on them (I2).
  */
 public record HeadTimeline(List<Sample> samples) {
     static final MetadataKey<HeadTimeline> KEY = new MetadataKey<>("head-timeline", HeadTimeline.class);

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A bucket's compaction progress and its tail, the entries after {@link #sealed}. Mutable; compaction changes a decoded
  * head and writes it back.
  *
- * <p>The stored value is an optional header followed by tail records, so that a concatenating merge appends to it.
- * Invariant: {@code floorOpId <= sweptOpId <= compactedOpId <= sealed.opId()}.
+ * <p>The stored value is an optional header followed by tail records. A writer can therefore append a record with
+ * RocksDB's concatenating merge operator, without reading the value. Invariant:
+ * {@code floorOpId <= sweptOpId <= compactedOpId <= sealed.opId()}.
  */
 final class BucketHead {
     private static final int HEADER_TAG = 0;

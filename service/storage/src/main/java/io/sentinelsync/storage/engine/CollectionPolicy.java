@@ -3,7 +3,7 @@ package io.sentinelsync.storage.engine;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Decides which extents to collect. */
+/** Decides which extents have enough deleted payloads to be worth rewriting by {@link PackCollector}. */
 final class CollectionPolicy {
     /** A lower share saves disk and costs CPU; the journal entry on the cost of storage has the figures. */
     private static final double MAX_GARBAGE_SHARE = 0.25;

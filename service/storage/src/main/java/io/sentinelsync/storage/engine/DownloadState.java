@@ -5,7 +5,8 @@ import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 
 /**
- * What a client holds of a bucket. Encoded, it is the continuation of a page, and means the same on every replica.
+ * What a client holds of a bucket. A page carries this state, encoded, as its continuation. It means the same on every
+ * replica, so any replica can serve the next page.
  *
  * @param removesAfterOpId the client holds no row that an operation up to this ID supersedes, so it needs only the
  *     REMOVEs above it. It exceeds the position during a download of swept segments

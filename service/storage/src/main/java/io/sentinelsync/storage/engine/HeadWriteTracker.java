@@ -3,9 +3,9 @@ package io.sentinelsync.storage.engine;
 import java.util.Arrays;
 
 /**
- * Tracks the writes to bucket heads in fixed memory, so that a store need not read a head to learn that it is unchanged
- * or that its tail is short. Such a read merges the bucket's records from every sorted run, and costs as much as ten
- * appends. Buckets share slots by hash. The caller holds the store's write lock.
+ * Tracks the writes to bucket heads in fixed memory, so that a store can tell that a head is unchanged, or that its
+ * tail is short, without reading it. Such a read merges the bucket's records from every sorted run, and costs as much
+ * as ten appends. Buckets share slots by hash. The caller holds the store's write lock.
  */
 final class HeadWriteTracker {
     private static final int WRITE_SLOT_COUNT = 1 << 13;

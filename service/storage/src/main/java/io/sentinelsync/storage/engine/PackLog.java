@@ -14,8 +14,9 @@ import java.util.TreeMap;
 /**
  * Appends packs and accounts for their garbage. The caller holds the store's write lock.
  *
- * <p>A sweep lists its deleted payloads in one journal record, in its own transaction. {@link PackCollector} later
- * regroups many such records by extent, which avoids a write per deleted payload.
+ * <p>A {@link Sweep} lists the payloads that it deletes in one journal record, which commits in the sweep's
+ * transaction. {@link PackCollector} later regroups many such records by extent, which avoids a write per deleted
+ * payload.
  */
 final class PackLog {
     /** The first byte of each kind of key in {@link Families#GARBAGE}; an operation ID follows. */

@@ -4,8 +4,9 @@ import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 
 /**
- * An element of a pack. A pack holds consecutive payloads of any buckets under the ID of the last, so the database's
- * cost per entry is paid once for several operations, and they compress together.
+ * An element of a pack. A pack is one database entry that holds consecutive payloads of any buckets, and its key is the
+ * operation ID of the last payload. Several operations thus share the database's cost per entry, and their payloads
+ * compress together.
  */
 record PackedPayload(long opId, int partition, Bytes rowKey, Bytes data) {
     /** The size of {@link #writeReferenceTo}. */

@@ -13,11 +13,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the chunks of one {@link PartitionExport} into a store, after {@link BucketStore#beginImport}. Not thread-safe;
- * imports of different partitions may run concurrently.
+ * Writes the chunks of one {@link PartitionExport} into a store, after {@link BucketStore#beginImport}. Not
+ * thread-safe; imports of different partitions may run concurrently.
  *
- * <p>An export starts each partition with its unpacked payloads in key order, which are most of a large store. They go
- * straight into files, outside the store's write lock.
+ * <p>An export starts each partition with its unpacked payloads in key order, which are most of a large store. The
+ * import writes those payloads directly into SST files, without holding the store's write lock.
  */
 public final class PartitionImport implements AutoCloseable {
     /** A file holds from a 16th of an extent to 32 extents of uncompressed payloads. */

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records of {@link Families#PAYLOADS} for a row that several buckets share. Requires feature level 2.
  *
- * <p>The row is stored under a hash of its content, its ID. Each payload holds a <em>reference</em> with that ID instead of
- * the row, and has a <em>backlink</em> from the ID to its key, by which {@link SharedRowCollector} finds unused rows. Rows
+ * <p>The row's ID is a hash of its content, and the row is stored once under that ID. Each payload holds a
+ * <em>reference</em> with that ID instead of the row. For each payload there is also a <em>backlink</em>, a record that
+ * maps the row's ID to the payload's key. {@link SharedRowCollector} follows the backlinks to find unused rows. Rows
  * and backlinks are in key ranges above all partitions.
  */
 final class SharedRows {

@@ -10,7 +10,7 @@ import io.sentinelsync.rocksdb.RocksBatch;
 import io.sentinelsync.rocksdb.RocksReader;
 import java.util.Optional;
 
-/** A named value in a store's state family. The version in it stands for the format of the whole database. */
+/** A named value in a store's state column family. Its version number is the format version of the whole database. */
 public record StateRecord<T>(String name, Codec<T> codec) {
     private static final int FORMAT_VERSION = 1;
 

@@ -3,7 +3,7 @@ package io.sentinelsync.storage.engine;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The last operation of each row among some entries. */
+/** Finds the last operation of each row among some index entries. That operation supersedes the row's earlier ones. */
 final class Superseders {
     private final Map<RowHash, IndexEntry> lastEntries = new HashMap<>();
     private long lastOpId;

@@ -11,7 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The nodes of each partition, for all streams. It states the goal; whether a node has a copy is the node's own state.
+ * The nodes of each partition, for all streams. The map says which nodes should have a copy. Only each node itself
+ * knows whether it has one yet.
  *
  * @param version increases with every change
  * @param assignments indexed by partition

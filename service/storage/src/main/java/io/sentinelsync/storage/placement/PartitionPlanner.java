@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses the owners of each partition. In order of priority: the configured number of copies, as many zones as
- * possible, equal load, few moves. Deterministic, and a fixed point on its own result.
+ * possible, equal load, few moves. It is deterministic, and planning again from its own result changes nothing.
  */
 public final class PartitionPlanner {
     private final Map<NodeId, NodeRecord> storageNodes = new TreeMap<>();

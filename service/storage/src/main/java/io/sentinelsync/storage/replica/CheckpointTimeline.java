@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Records which checkpoint was current one {@code window} ago, to a 64th of the window. It rounds to an older checkpoint. */
+/**
+ * Records which checkpoint was current one {@code window} ago, with a precision of a 64th of the window. Within that
+ * precision it returns the older checkpoint.
+ */
 final class CheckpointTimeline {
     record Sample(long timeMillis, long checkpointId) {}
 

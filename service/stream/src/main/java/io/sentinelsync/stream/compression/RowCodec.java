@@ -16,8 +16,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls Zstandard for one row. Creating a native context takes longer than compressing a row, so the process reuses them. It
- * has as many as threads have needed at once. Thread-safe.
+ * Calls Zstandard for one row. Creating a native context takes longer than compressing a row, so contexts are pooled.
+ * The pool grows to the highest number of threads that have needed one at the same time. Thread-safe.
  */
 final class RowCodec {
     static final int COMPRESSION_LEVEL = 1;

@@ -15,8 +15,8 @@ import java.util.concurrent.Executor;
 
 /**
  * Compresses the rows of one stream on a leader or a scan worker. It uses only dictionaries that it has read from the
- * metadata, so each is durable before a row names it. Until a table has one, its rows are compressed without. Thread-safe and
- * non-blocking.
+ * metadata, so each is durable before a row names it. Until a table has a dictionary, its rows are compressed without
+ * one. Thread-safe and non-blocking.
  */
 public final class RowCompressor {
     /** The header and the frame take about a quarter of a row of this size. */

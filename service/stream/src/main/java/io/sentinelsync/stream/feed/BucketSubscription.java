@@ -25,9 +25,10 @@ import java.util.function.Function;
 /**
  * A member's side of one bucket feed: decides which messages each entry yields. Not thread-safe.
  *
- * <p>A busy feed is paced. Its entries are merged until the newest entry that the gateway has is {@link #PACING_NANOS} old,
- * or until one has a request of a prioritized user. Counting from that entry, and not from a timer's phase, keeps this
- * delay from adding to the one with which the leader spaces its checkpoints.
+ * <p>On a busy feed, the subscription merges entries instead of sending each. It sends them when the newest entry that
+ * the gateway has received is {@link #PACING_NANOS} old, or when an entry answers a request of a prioritized user. The
+ * leader already spaces its checkpoints. Measuring the age of the gateway's entry, instead of using a periodic timer,
+ * keeps the two delays from adding up.
  */
 final class BucketSubscription {
     /** A little below the leader's default interval between checkpoints, so that those pass at once. */

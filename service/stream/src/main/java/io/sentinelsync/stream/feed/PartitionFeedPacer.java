@@ -4,8 +4,9 @@ import com.google.common.primitives.Longs;
 import java.time.Duration;
 
 /**
- * Decides how long a storage node that has caught up waits before its next read. Storage is off the confirmation path, so it
- * trades this delay for fewer, larger writes, unless a download waits for it. No I/O or clock. Not thread-safe.
+ * Decides how long a storage node that has caught up waits before its next read. No confirmation waits for storage, so
+ * a longer wait is acceptable and yields fewer, larger writes. The wait is shortened while a download waits for storage
+ * to apply the log. No I/O or clock. Not thread-safe.
  */
 final class PartitionFeedPacer {
     static final long MIN_INTERVAL_NANOS = Duration.ofMillis(120).toNanos();

@@ -18,10 +18,11 @@ import java.util.stream.Stream;
  * Finds the subscriptions that may have an operation's bucket with one array access, whatever their number. Not
  * thread-safe.
  *
- * <p>Each subscription has one of 64 slots, and a table maps a bucket's hash to a bitmap of slots. The bitmap can name too
- * many slots but never too few, and each subscription checks its candidates against its own set. Removing a bucket or a
- * whole subscription therefore leaves the table as it is. So does adding a subscription: all operations are its candidates
- * until {@link #rebuildNextSlot} has reached it. Gateways that all resubscribe at once thus cause no work here.
+ * <p>Each subscription has one of 64 slots, and a table maps a bucket's hash to a bitmap of slots. The bitmap can name
+ * too many slots but never too few, and each subscription checks its candidates against its own set. Removing a bucket
+ * or a whole subscription therefore leaves the table as it is. Adding a subscription does not change the table either:
+ * every operation is a candidate for the new subscription until {@link #rebuildNextSlot} has reached its slot. So when
+ * all gateways resubscribe at once, this class does no immediate work.
  */
 final class SubscriptionIndex {
     private static final int MIN_TABLE_LENGTH = 1 << 8;
