@@ -21,6 +21,7 @@ skipped everything between them. `ForeignSentinelWriteTest` failed 105 of 160 ca
 With read-time images, several events in a row can each carry the next bump's counter, which looks like a valid chain. No reader can prove that a chain is
 not shifted while bumps continue, so eight successors make this improbable, not impossible. A stream's own cursor has the same exposure when it starts at the present.
 Before the change, 4 of 300 runs with spools failed and none without. The one violation that was examined was an event applied twice; the review's early answers themselves were not reproduced.
+[read-time-images.md](read-time-images.md) has the construction that replaced this argument.
 
 Files of 0.2.0 do not say whether a segment's first event is a rollover or a repetition. A new header therefore ends with a flag, which 0.2.0 ignores, so it needs
 no feature level. A file without it is entered at its first event only if another file has the same record, token included. That holds for every rollover.

@@ -147,6 +147,11 @@ public final class IngestService implements AutoCloseable {
             }
 
             @Override
+            public void requestBarrier(long nonce) {
+                sentinel.requestBarrier(SourceReader.READER_ID, nonce);
+            }
+
+            @Override
             public CompletableFuture<ParsedSentinel> readSentinel() {
                 return CompletableFuture.supplyAsync(
                         () -> SentinelDocument.parse(source.readSentinel()), Runnable::run);

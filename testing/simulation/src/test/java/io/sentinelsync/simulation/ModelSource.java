@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -117,7 +118,9 @@ final class ModelSource {
         }
 
         private boolean isDeliverable() {
-            return loop.getNanos() - log.get(nextIndex).nanos >= lag.toNanos();
+            Commit next = log.get(nextIndex);
+            boolean isLastBump = next.isSentinelWrite && Objects.equals(next.sentinel, getLastCommit().sentinel);
+            return loop.getNanos() - next.nanos >= lag.toNanos() && !(lagsByOneBump && isLastBump);
         }
 
         void closeCursor() {
@@ -157,6 +160,9 @@ final class ModelSource {
 
     /** Whether a sentinel event carries the document as of its delivery, which violates A2. */
     boolean hasReadTimeImages;
+
+    /** Whether cursors deliver a sentinel event only after the next bump. */
+    boolean lagsByOneBump;
 
     /** Whether a held cursor reports progress, as one does that skips writes to other databases. */
     boolean advancesHeldCursors;

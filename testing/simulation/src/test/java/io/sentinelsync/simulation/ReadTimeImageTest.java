@@ -16,20 +16,33 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReadTimeImageTest {
     private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 100);
 
-    @ParameterizedTest(name = "hasSpools={0}, maxRequestIntervalMillis={1}")
-    @CsvSource({"false, 20", "true, 20", "false, 100", "true, 100", "false, 500", "true, 500"})
-    void answersNothingEarly(boolean hasSpools, long maxRequestIntervalMillis) {
+    /** With {@code lagsByOneBump}, most events carry the next bump's counter, so the counters are consecutive. */
+    @ParameterizedTest(name = "hasSpools={0}, maxRequestIntervalMillis={1}, lagsByOneBump={2}")
+    @CsvSource({
+        "false, 20, false",
+        "true, 20, false",
+        "false, 100, false",
+        "true, 100, false",
+        "false, 500, false",
+        "true, 500, false",
+        "false, 500, true",
+        "true, 500, true"
+    })
+    void answersNothingEarly(boolean hasSpools, long maxRequestIntervalMillis, boolean lagsByOneBump) {
         List<String> failures = LongStream.rangeClosed(1, SEED_COUNT)
                 .parallel()
                 .mapToObj(seed -> "seed=%d: %s"
-                        .formatted(seed, catchThrowable(() -> runSeed(seed, hasSpools, maxRequestIntervalMillis))))
+                        .formatted(
+                                seed,
+                                catchThrowable(
+                                        () -> runSeed(seed, hasSpools, maxRequestIntervalMillis, lagsByOneBump))))
                 .filter(result -> !result.endsWith(": null"))
                 .toList();
 
         assertThat(failures).as("%d failures", failures.size()).isEmpty();
     }
 
-    private static void runSeed(long seed, boolean hasSpools, long maxRequestIntervalMillis) {
+    private static void runSeed(long seed, boolean hasSpools, long maxRequestIntervalMillis, boolean lagsByOneBump) {
         var simulation = new Simulation(seed, Defect.NONE);
         if (hasSpools) {
             simulation.startSpools();
@@ -39,12 +52,14 @@ class ReadTimeImageTest {
         simulation.loop.runFor(Duration.ofSeconds(5));
 
         simulation.source.hasReadTimeImages = true;
+        simulation.source.lagsByOneBump = lagsByOneBump;
         for (int count = 0; count < 200; count++) {
             simulation.source.putDocument("orders", count % 10, 1, false);
             stream.requestCheckpoint();
             simulation.loop.runFor(simulation.loop.drawDuration(maxRequestIntervalMillis));
         }
         simulation.source.hasReadTimeImages = false;
+        simulation.source.lagsByOneBump = false;
 
         simulation.awaitConvergence();
     }

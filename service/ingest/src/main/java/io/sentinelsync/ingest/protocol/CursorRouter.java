@@ -13,7 +13,6 @@ import io.sentinelsync.ingest.protocol.SpoolMethods.SilenceReport;
 import io.sentinelsync.ingest.protocol.SpoolMethods.StreamPosition;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SpoolError;
-import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ResumeToken;
@@ -42,13 +41,11 @@ public final class CursorRouter {
     }
 
     /** The source as one stream uses it. The calls may block their caller. */
-    public interface DirectSource {
+    public interface DirectSource extends SentinelAccess {
         /** Fails if the source, or one of the stream's collections, cannot be replicated. */
         CompletableFuture<?> prepareCollections();
 
         CompletableFuture<AsyncCursor> openCursor(@Nullable ResumeToken token);
-
-        CompletableFuture<ParsedSentinel> readSentinel();
     }
 
     private final StreamId streamId;
@@ -130,9 +127,13 @@ public final class CursorRouter {
     }
 
     private CompletableFuture<AsyncCursor> openDirectCursor(@Nullable ResumePoint start) {
+        SentinelId sentinel = start == null ? null : start.sentinel();
         return source.openCursor(start == null ? null : start.token())
-                .thenApply(cursor ->
-                        new DirectCursor(rulesId, cursor, start == null ? null : start.sentinel(), environment));
+                .thenApply(cursor -> new DirectCursor(
+                        rulesId,
+                        new ImageVerifyingCursor(cursor, sentinel, source, environment),
+                        sentinel,
+                        environment));
     }
 
     private CompletableFuture<AsyncCursor> openSpoolCursor(

@@ -11,7 +11,6 @@ import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SegmentRecorder;
 import io.sentinelsync.ingest.spool.Spool;
-import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
@@ -38,13 +37,9 @@ public final class SourceReader {
     private static final long UNHEALTHY_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
     /** The source as a reader uses it. No call blocks. */
-    public interface SharedSource {
+    public interface SharedSource extends SentinelAccess {
         /** Opens a cursor that continues after a discontinuity, whatever the state of the collections. */
         CompletableFuture<AsyncCursor> openCursor(CollectionFilter coverage, @Nullable ResumeToken token);
-
-        void requestBarrier(long nonce);
-
-        CompletableFuture<ParsedSentinel> readSentinel();
     }
 
     private final Spool spool;
@@ -215,10 +210,11 @@ public final class SourceReader {
             return;
         }
         long nowNanos = environment.getNanos();
-        cursor = opened;
+        cursor = new ImageVerifyingCursor(
+                opened, resumePoint == null ? null : resumePoint.sentinel(), source, environment);
         supervisor.markOpen(nowNanos);
         expectSentinel(nowNanos);
-        fetchBatch(cursorId, opened);
+        fetchBatch(cursorId, requireNonNull(cursor));
     }
 
     private synchronized void fetchBatch(long cursorId, AsyncCursor opened) {

@@ -22,10 +22,7 @@ import org.jspecify.annotations.Nullable;
  * gap, whose cause a stream learns from a cursor of its own.
  */
 public final class SegmentRecorder {
-    /**
-     * One successor would exclude a repeated identity. But on a source that violates A2, several events in a row can each
-     * carry the next bump's counter, and a stream that changed over to them would answer early (journal/ingest-evidence.md).
-     */
+    /** Exceeds the run of earlier sentinel documents that another program is likely to write again. */
     private static final int MIN_SUCCESSOR_COUNT = 8;
 
     private static final long MAX_SEGMENT_NANOS = SECONDS.toNanos(60);

@@ -1,0 +1,112 @@
+package io.sentinelsync.ingest.protocol;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor of the source that delivers consecutive sentinel events only if each carries the document as of its write.
+ *
+ * <p>A source that violates A2 looks the document up during the fetch. If the cursor is one bump behind, every event then
+ * has the next bump's counter and requests, and a stream that followed those counters would answer early. So an event is
+ * <em>verified</em> only if its counter is below one that was read before the fetch, which no lookup can return, or if it
+ * is the successor of a verified event. While the last event is not verified, a fetch first waits until the sentinel has
+ * passed the next one.
+ *
+ * <p>The event that ends a verified run keeps its document, from which a stream learns the cause. No consumer accepts it
+ * without a successor. Further unverified events lose their documents.
+ */
+final class ImageVerifyingCursor implements AsyncCursor {
+    private static final long MIN_POLL_NANOS = MILLISECONDS.toNanos(2);
+    private static final long MAX_POLL_NANOS = MILLISECONDS.toNanos(250);
+
+    private final AsyncCursor cursor;
+    private final SentinelAccess sentinel;
+    private final IngestEnvironment environment;
+
+    /** The last sentinel event, if it is verified. */
+    private @Nullable SentinelId lastVerified;
+
+    private boolean keepsNextDocument;
+
+    /** An upper bound on the counter of the next sentinel event. */
+    private long nextCounter;
+
+    /** The counter of the last read of the sentinel, or 0. */
+    private long readCounter;
+
+    private long pollNanos = MIN_POLL_NANOS;
+
+    /** {@code start} is the sentinel event that the cursor must repeat, or null if it has opened at the present. */
+    ImageVerifyingCursor(
+            AsyncCursor cursor, @Nullable SentinelId start, SentinelAccess sentinel, IngestEnvironment environment) {
+        this.cursor = cursor;
+        this.sentinel = sentinel;
+        this.environment = environment;
+        keepsNextDocument = start != null;
+        nextCounter = start == null ? Long.MAX_VALUE : start.counter();
+    }
+
+    @Override
+    public CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes) {
+        if (lastVerified != null || nextCounter < readCounter) {
+            pollNanos = MIN_POLL_NANOS;
+            return cursor.fetchBatch(targetBytes).thenApply(this::verifyEvents);
+        }
+        // The read may block, which the caller's thread must not.
+        return CompletableFuture.allOf()
+                .thenComposeAsync(unused -> sentinel.readSentinel(), environment.getExecutor())
+                .thenCompose(parsed -> {
+                    readCounter = parsed instanceof SentinelDocument document ? document.counter() : 0;
+                    if (readCounter > 0) {
+                        nextCounter = Math.min(nextCounter, readCounter + 1);
+                    }
+                    return nextCounter < readCounter ? fetchBatch(targetBytes) : requestBump();
+                });
+    }
+
+    @Override
+    public boolean hasAdvanced() {
+        return cursor.hasAdvanced();
+    }
+
+    @Override
+    public void close() {
+        cursor.close();
+    }
+
+    /** Completes with no events after a delay. Requests with one nonce merge, so they do not accumulate while no node can write. */
+    private CompletableFuture<List<ChangeEvent>> requestBump() {
+        sentinel.requestBarrier(0);
+        var delay = new CompletableFuture<List<ChangeEvent>>();
+        long delayNanos = pollNanos;
+        pollNanos = Math.min(MAX_POLL_NANOS, 2 * pollNanos);
+        environment.scheduleTask(delayNanos, () -> delay.complete(List.of()));
+        return delay;
+    }
+
+    private List<ChangeEvent> verifyEvents(List<ChangeEvent> events) {
+        List<ChangeEvent> verified = new ArrayList<>(events);
+        verified.replaceAll(event -> event instanceof SentinelChange change ? verifyEvent(change) : event);
+        return verified;
+    }
+
+    private SentinelChange verifyEvent(SentinelChange event) {
+        SentinelId current =
+                SentinelDocument.parse(event.document()) instanceof SentinelDocument document ? document.getId() : null;
+        boolean isVerified = current != null
+                && (current.counter() < readCounter || (lastVerified != null && current.isSuccessorOf(lastVerified)));
+        boolean keepsDocument = isVerified || keepsNextDocument;
+        keepsNextDocument = isVerified;
+        lastVerified = isVerified ? current : null;
+        nextCounter = current == null ? Long.MAX_VALUE : current.counter() + 1;
+        return keepsDocument ? event : new SentinelChange(event.token(), null);
+    }
+}
