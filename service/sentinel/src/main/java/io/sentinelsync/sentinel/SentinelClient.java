@@ -21,6 +21,14 @@ public interface SentinelClient {
     /** Sets a {@link StreamFence} for {@code streamId} in the metadata, unless it has one. Does nothing below feature level 3. */
     CompletableFuture<?> fenceStream(StreamId streamId);
 
+    /**
+     * Fails, and makes every stream wait for an operator, if the source has lost most documents of {@code streamId} since the
+     * sentinel was found missing. A stream calls it before it lifts a fence, which it reaches at the end of its re-snapshot.
+     */
+    default CompletableFuture<?> checkDataLoss(StreamId streamId) {
+        return CompletableFuture.allOf();
+    }
+
     /** Returns why this node must not replicate its source, for example because another cluster owns it. */
     default Optional<ServiceException> findRefusal() {
         return Optional.empty();

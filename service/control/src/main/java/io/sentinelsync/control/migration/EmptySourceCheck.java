@@ -3,11 +3,14 @@ package io.sentinelsync.control.migration;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.sentinel.service.DataLossCheck;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Source;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /** Compares what each stream has replicated with what its collections hold now. */
@@ -22,27 +25,35 @@ public final class EmptySourceCheck implements DataLossCheck {
 
     /** A stream that cannot be compared, for example because it has no leader yet, fails the check unless another has its rows. */
     @Override
-    public Optional<String> findDataLoss() {
+    public Map<StreamId, Long> countReplicatedDocuments() {
         MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        Map<StreamId, Long> counts = new LinkedHashMap<>();
         RuntimeException failure = null;
-        boolean hasIntactStream = false;
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
             try {
-                long replicatedCount = StreamLoss.readFrom(metadata, stream.id()) == StreamLoss.LOG
-                        ? 0
-                        : countReplicatedDocuments(stream);
-                long sourceCount = replicatedCount == 0 ? 0 : countSourceDocuments(stream);
-                if (2 * sourceCount < replicatedCount) {
-                    return Optional.of("ruleSet=%s had replicated at least %d documents, and its collections held %d."
-                            .formatted(stream.ruleSet(), replicatedCount, sourceCount));
+                if (StreamLoss.readFrom(metadata, stream.id()) != StreamLoss.LOG) {
+                    counts.put(stream.id(), countReplicatedDocuments(stream));
                 }
-                hasIntactStream |= replicatedCount > 0;
             } catch (RuntimeException e) {
                 failure = e;
             }
         }
-        if (failure != null && !hasIntactStream) {
+        counts.values().removeIf(count -> count == 0);
+        if (failure != null && counts.isEmpty()) {
             throw failure;
+        }
+        return counts;
+    }
+
+    @Override
+    public Optional<String> findDataLoss(Map<StreamId, Long> documentCounts) {
+        for (StreamRecord stream : cluster.metadata().getSnapshot().list(StreamRecord.TABLE)) {
+            long replicatedCount = documentCounts.getOrDefault(stream.id(), 0L);
+            long sourceCount = replicatedCount == 0 ? 0 : countSourceDocuments(stream);
+            if (2 * sourceCount < replicatedCount) {
+                return Optional.of("ruleSet=%s had replicated at least %d documents, and its collections held %d."
+                        .formatted(stream.ruleSet(), replicatedCount, sourceCount));
+            }
         }
         return Optional.empty();
     }

@@ -62,6 +62,7 @@ public final class StreamProtocol {
     private @Nullable Reason suspension;
     private boolean areScansPaused;
     private boolean areChangesPaused;
+    private boolean areCheckpointsPaused;
 
     /** {@code applied} and {@code appliedIndex} must include every entry of earlier leaders. */
     public StreamProtocol(
@@ -269,6 +270,14 @@ public final class StreamProtocol {
         areChangesPaused = isPaused;
     }
 
+    /** Applies events without publishing them while the floor of {@link #observeRuleSet} is not known yet. */
+    public void setCheckpointsPaused(boolean isPaused) {
+        if (areCheckpointsPaused && !isPaused) {
+            barriers.requestBarrier();
+        }
+        areCheckpointsPaused = isPaused;
+    }
+
     /** Returns false while the caller must stop fetching events, because too much is uncommitted or changes are paused. */
     public boolean hasAppendCapacity() {
         return !areChangesPaused && log.getUncommittedBytes() < limits.appendBytes();
@@ -371,7 +380,8 @@ public final class StreamProtocol {
             return;
         }
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
-        if (scanner.allowsCheckpoint(nowNanos)
+        if (!areCheckpointsPaused
+                && scanner.allowsCheckpoint(nowNanos)
                 && fences.admitCheckpoint(event.knownEpoch(), sentinel.getCheckpointCounter(), nowNanos)
                 && sequencer.createCheckpoint(floorCheckpointId)) {
             boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);

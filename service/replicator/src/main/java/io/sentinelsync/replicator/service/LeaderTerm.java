@@ -26,6 +26,7 @@ import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.service.ReplicatorRpc.MemberProbe;
 import io.sentinelsync.sentinel.StreamFence;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -64,6 +65,7 @@ final class LeaderTerm implements AutoCloseable {
     private final StreamMeters meters;
     private final StorageStallDetector storageStalls;
     private final DiskGuard diskGuard;
+    private final RecoveryFence recoveryFence;
     private final PauseDetector pauses = new PauseDetector(startNanos);
     private final Future<?> supervision;
     private volatile @Nullable StreamLeader leader;
@@ -102,6 +104,7 @@ final class LeaderTerm implements AutoCloseable {
                 () -> diskBytes,
                 member::measureStorageLag);
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
+        recoveryFence = new RecoveryFence(cluster.metadata(), log, stream.id());
         diskGuard = new DiskGuard(context, stream.id());
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
@@ -220,8 +223,10 @@ final class LeaderTerm implements AutoCloseable {
             storageStall = storageStalls.findStall(
                     storageLag, member.getState().head().hasIncompleteSnapshot(), System.nanoTime());
         }
+        OptionalLong recoveryFloorId = recoveryFence.findFloorId();
         current.callProtocol((protocol, nowNanos) -> {
-            protocol.observeRuleSet(floorId, 0);
+            protocol.observeRuleSet(Math.max(floorId, recoveryFloorId.orElse(0)), 0);
+            protocol.setCheckpointsPaused(recoveryFloorId.isEmpty());
             protocol.setSuspension(context.sentinel()
                     .findRefusal()
                     .map(Reason::fromFailure)
@@ -239,7 +244,9 @@ final class LeaderTerm implements AutoCloseable {
             requireNonNull(eventAuditor).advanceAudit(protocol.getCommittedProgress());
             StreamFence fence = protocol.getFenceToLift();
             if (fence != null && !isSealRequested && fenceLift.isDone()) {
-                fenceLift = CheckpointBounds.liftFence(cluster.metadata(), fence);
+                fenceLift = context.sentinel()
+                        .checkDataLoss(stream.id())
+                        .thenCompose(unused -> CheckpointBounds.liftFence(cluster.metadata(), fence));
             }
         });
     }

@@ -85,7 +85,7 @@ final class ReplicatorNode implements AutoCloseable {
                 trace,
                 interruptibleSource,
                 new SourceAddress(List.of("source"), settings.database()),
-                Optional::empty,
+                counts -> Optional.empty(),
                 SentinelSettings.createDefault());
         ingest = new IngestService(
                 cluster,

@@ -1,9 +1,16 @@
 package io.sentinelsync.sentinel.service;
 
+import io.sentinelsync.core.StreamId;
+import java.util.Map;
 import java.util.Optional;
 
 /** Predicts the effect of a re-snapshot of every stream. */
 public interface DataLossCheck {
-    /** Returns a sentence with the counts if a stream would lose most of its rows. Blocks, and fails with the source. */
-    Optional<String> findDataLoss();
+    /** Returns a lower bound for each stream that has replicated any document. Blocks, and fails while that is unknown. */
+    default Map<StreamId, Long> countReplicatedDocuments() {
+        return Map.of();
+    }
+
+    /** Returns a sentence with the counts if the source lacks most of a stream's {@code documentCounts}. Blocks, and fails with the source. */
+    Optional<String> findDataLoss(Map<StreamId, Long> documentCounts);
 }

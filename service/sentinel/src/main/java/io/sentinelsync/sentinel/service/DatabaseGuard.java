@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class DatabaseGuard implements DatabaseCheck {
     private final ClusterClient cluster;
-    private final EventLog events;
     private final Metadata metadata;
     private final SentinelStore store;
     private final SourceAddress address;
     private final SourceViews views;
-    private final DataLossCheck dataLossCheck;
+    private final DataLossGuard dataLoss;
 
     /** The first of the cluster's sentinels that this node read at an address that is not recorded. */
     private volatile @Nullable SentinelId firstSentinel;
@@ -48,24 +45,21 @@ final class DatabaseGuard implements DatabaseCheck {
 
     DatabaseGuard(
             ClusterClient cluster,
-            EventLog events,
             SentinelStore store,
             SourceAddress address,
             SourceViews views,
-            DataLossCheck dataLossCheck) {
+            DataLossGuard dataLoss) {
         this.cluster = cluster;
-        this.events = events;
         this.store = store;
         this.address = address;
         this.views = views;
-        this.dataLossCheck = dataLossCheck;
+        this.dataLoss = dataLoss;
         metadata = cluster.metadata();
     }
 
     @Override
     public Optional<ServiceException> findRefusal() {
-        return findMismatch()
-                .or(() -> Optional.ofNullable(getRecord().holdReason()).map(this::createHoldError));
+        return findMismatch().or(dataLoss::findHold);
     }
 
     /** Returns the refusal if this node's configuration or network is its cause. */
@@ -179,36 +173,8 @@ final class DatabaseGuard implements DatabaseCheck {
         boolean isMissing = store.readSentinel() == null;
         contradictingPeers = isMissing ? peers : List.of();
         if (isMissing && peers.isEmpty()) {
-            dataLossCheck.findDataLoss().ifPresent(reason -> holdRepair(record, reason));
+            dataLoss.prepareRepair(record);
         }
-    }
-
-    /** The hold is stored, because it must outlast a restore that has written only a part of the documents. */
-    private void holdRepair(SourceRecord inspected, String reason) {
-        var isNewHold = new AtomicBoolean();
-        metadata.update((snapshot, changes) -> {
-                    SourceRecord latest = SourceRecord.readFrom(snapshot);
-                    isNewHold.set(latest.holdReason() == null
-                            && latest.confirmedEpoch() == inspected.confirmedEpoch()
-                            && latest.hasAddress(address));
-                    if (isNewHold.get()) {
-                        changes.put(SourceRecord.KEY, latest.withHold(reason));
-                    }
-                })
-                .join();
-        if (isNewHold.get()) {
-            events.recordEvent(
-                    SentinelError.SOURCE_EMPTY, null, createHoldError(reason).getMessage());
-        }
-    }
-
-    private ServiceException createHoldError(String reason) {
-        return new ServiceException(
-                SentinelError.SOURCE_EMPTY, """
-                The sentinel and most documents have disappeared from database=%s. %s Replication has stopped, and \
-                clients keep their last checkpoint. Remedy: restore the database if the loss is unintended. Then run \
-                `sentinel-sync cluster confirm-resnapshot --database %s`.\
-                """.formatted(address.database(), reason, address.database()));
     }
 
     private void addAddress(Predicate<SourceRecord> condition) {

@@ -56,6 +56,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     private final SentinelSettings settings;
     private final SentinelStore store;
     private final SourceViews views;
+    private final DataLossGuard dataLoss;
     private final DatabaseGuard database;
     private final OwnershipGuard guard;
     private final SourceProbe probe;
@@ -89,7 +90,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         Metadata metadata = cluster.metadata();
         this.store = store;
         views = new SourceViews(cluster, store, address, viewPool);
-        database = new DatabaseGuard(cluster, events, store, address, views, dataLossCheck);
+        dataLoss = new DataLossGuard(metadata, events, address, dataLossCheck);
+        database = new DatabaseGuard(cluster, store, address, views, dataLoss);
         guard = new OwnershipGuard(
                 store, metadata, events, new SentinelOwner(cluster.metadata().getClusterId()), database);
         updater = createUpdater();
@@ -164,6 +166,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                 SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes);
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<?> checkDataLoss(StreamId streamId) {
+        return CompletableFuture.runAsync(() -> dataLoss.checkStream(streamId), viewPool);
     }
 
     @Override

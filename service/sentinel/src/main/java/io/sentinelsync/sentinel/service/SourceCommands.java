@@ -82,6 +82,7 @@ public final class SourceCommands {
                             "The cluster replicates %s, not database=%s. Nothing was changed.",
                             record.listAddresses(),
                             database);
+                    changes.remove(DataLossGuard.Baseline.KEY);
                     changes.put(SourceRecord.KEY, record.withConfirmation(startEpoch(snapshot, changes)));
                 })
                 .join();

@@ -214,7 +214,7 @@ class SentinelServiceTest {
                     new TraceLog(),
                     store,
                     new SourceAddress(List.of("source"), "app"),
-                    Optional::empty,
+                    counts -> Optional.empty(),
                     SentinelSettings.createDefault());
         }
 

@@ -219,6 +219,27 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         assertThat(confirmEdit().operationCount() - initial.operationCount()).isEqualTo(2);
     }
 
+    /** The pause stands for a re-snapshot that lasts longer than the script's interval between two drops. */
+    @Test
+    @Order(6)
+    void holdsResnapshotWhoseCollectionsAreDroppedAfterRepairOfSentinel() throws IOException {
+        Checkpoint initial = confirmEdit();
+        runStreamCommand("pause");
+        waitForState("stalled");
+        database.getCollection("_sentinel_sync").drop();
+        await().atMost(TIMEOUT).until(() -> !readSentinels(database).isEmpty());
+        notes.drop();
+
+        runStreamCommand("resume");
+
+        waitForStream(stream -> stream.path("reasonCode").asText().equals("SOURCE_EMPTY")
+                || Iterables.getLast(tablet.getCheckpoints()).rows().isEmpty());
+        assertThat(Iterables.getLast(tablet.getCheckpoints()).rows()).isEqualTo(initial.rows());
+        checkRowsKept(initial, "SOURCE_EMPTY");
+        runOnCluster("cluster confirm-resnapshot --database " + database.getName());
+        assertThat(confirmEdit().rows()).hasSize(1);
+    }
+
     /** Waits until the stream stalls with {@code expectedCode}, and requires that old and new clients have all rows. */
     private JsonNode checkRowsKept(Checkpoint expected, String expectedCode) throws IOException {
         JsonNode stream =

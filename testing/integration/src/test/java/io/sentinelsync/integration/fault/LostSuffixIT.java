@@ -63,6 +63,25 @@ class LostSuffixIT extends FaultClusterFixture {
     }
 
     @Test
+    void staysAboveLostCheckpointsAfterRestoreOfSourceToSameMoment(@TempDir Path backup) throws IOException {
+        Checkpoint confirmed = confirmEditAndRestoreSecondNode(backup, LOST_BUMP_COUNT);
+        simulator.injectFault(new Fault.RestoreBackup(true));
+        startNodes(listNodes().subList(0, 2));
+        requestNodeIndexes = List.of(0, 1);
+        tablet = connectTablet();
+
+        // A restored source can refuse the stream's position, which the third node's spool may still hold.
+        JsonNode stream = waitForStream(status -> !tablet.getCheckpoints().isEmpty()
+                || status.path("reasonCode").asText().equals("SPOOL_AWAITED"));
+        if (tablet.getCheckpoints().isEmpty()) {
+            sendStreamCommand(stream.required("id").asText(), "resnapshot");
+        }
+
+        assertThat(tablet.waitForCheckpoint(0).id()).isGreaterThan(confirmed.id());
+        confirmEdit();
+    }
+
+    @Test
     void staysAboveCheckpointsOfBypassedStreamAfterRestoreOfSource(@TempDir Path backup) throws IOException {
         String oldStreamId = waitForState("streaming").required("id").asText();
         cluster.getAdmin()

@@ -1,0 +1,134 @@
+package io.sentinelsync.sentinel.service;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.SourceRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Makes a re-snapshot that a missing sentinel causes wait for an operator if it would remove most rows. A script can drop
+ * the collections after the sentinel, so each stream is checked twice: before the repair, and again before it publishes
+ * the re-snapshot. A fence makes the stream ask for the second check. Thread-safe.
+ */
+final class DataLossGuard {
+    /** What each stream had replicated when the sentinel was found missing, by stream ID, until its second check. */
+    record Baseline(Map<String, Long> documentCounts) {
+        static final MetadataKey<Baseline> KEY = new MetadataKey<>("resnapshot-baseline", Baseline.class);
+
+        Baseline {
+            documentCounts = ImmutableSortedMap.copyOf(documentCounts);
+        }
+
+        static Map<String, Long> readCounts(MetadataSnapshot snapshot) {
+            return snapshot.get(KEY).map(Baseline::documentCounts).orElse(Map.of());
+        }
+    }
+
+    private final Metadata metadata;
+    private final EventLog eventLog;
+    private final SourceAddress address;
+    private final DataLossCheck check;
+
+    DataLossGuard(Metadata metadata, EventLog eventLog, SourceAddress address, DataLossCheck check) {
+        this.metadata = metadata;
+        this.eventLog = eventLog;
+        this.address = address;
+        this.check = check;
+    }
+
+    Optional<ServiceException> findHold() {
+        return Optional.ofNullable(SourceRecord.readFrom(metadata.getSnapshot()).holdReason())
+                .map(this::createHoldError);
+    }
+
+    /** Holds the repair of the missing sentinel, or schedules the streams' second check. Blocks. */
+    void prepareRepair(SourceRecord inspected) {
+        Map<StreamId, Long> counts = check.countReplicatedDocuments();
+        Optional<String> loss = check.findDataLoss(counts);
+        if (loss.isPresent()) {
+            holdStreams(inspected, loss.get());
+            return;
+        }
+        metadata.update((snapshot, changes) -> {
+                    Map<String, Long> baseline = new HashMap<>(Baseline.readCounts(snapshot));
+                    List<StreamId> added = counts.keySet().stream()
+                            .filter(id -> !baseline.containsKey(id.toString()))
+                            .toList();
+                    SentinelEpoch epoch = SentinelEpoch.readFrom(snapshot);
+                    // The writer calls this method again once it has ended the installed epoch.
+                    if (epoch.installed() || added.isEmpty() || !snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+                        return;
+                    }
+                    for (StreamId streamId : added) {
+                        baseline.put(streamId.toString(), counts.get(streamId));
+                        epoch = epoch.addFence(streamId);
+                    }
+                    changes.put(Baseline.KEY, new Baseline(baseline));
+                    // A further epoch starts above the fences, and no stream accepts its events without having read
+                    // them.
+                    changes.put(SentinelEpoch.KEY, epoch.createSuccessor(0, 0));
+                })
+                .join();
+    }
+
+    /** Throws if {@code streamId} must not publish its re-snapshot. Blocks. */
+    void checkStream(StreamId streamId) {
+        MetadataSnapshot latest = metadata.readLatest().join();
+        String key = streamId.toString();
+        Long count = Baseline.readCounts(latest).get(key);
+        if (count == null) {
+            return;
+        }
+        Optional<String> loss = check.findDataLoss(Map.of(streamId, count));
+        if (loss.isPresent()) {
+            holdStreams(SourceRecord.readFrom(latest), loss.get());
+            throw createHoldError(loss.get());
+        }
+        metadata.update((snapshot, changes) -> changes.put(
+                        Baseline.KEY,
+                        new Baseline(Maps.filterKeys(Baseline.readCounts(snapshot), other -> !other.equals(key)))))
+                .join();
+    }
+
+    /** The hold is stored, because it must outlast a restore that has written only a part of the documents. */
+    private void holdStreams(SourceRecord inspected, String reason) {
+        var isNewHold = new AtomicBoolean();
+        metadata.update((snapshot, changes) -> {
+                    SourceRecord latest = SourceRecord.readFrom(snapshot);
+                    isNewHold.set(latest.holdReason() == null
+                            && latest.confirmedEpoch() == inspected.confirmedEpoch()
+                            && latest.hasAddress(address));
+                    if (isNewHold.get()) {
+                        changes.put(SourceRecord.KEY, latest.withHold(reason));
+                    }
+                })
+                .join();
+        if (isNewHold.get()) {
+            eventLog.recordEvent(
+                    SentinelError.SOURCE_EMPTY, null, createHoldError(reason).getMessage());
+        }
+    }
+
+    private ServiceException createHoldError(String reason) {
+        return new ServiceException(
+                SentinelError.SOURCE_EMPTY, """
+                The sentinel and most documents have disappeared from database=%s. %s Replication has stopped, and \
+                clients keep their last checkpoint. Remedy: restore the database if the loss is unintended. Then run \
+                `sentinel-sync cluster confirm-resnapshot --database %s`.\
+                """.formatted(address.database(), reason, address.database()));
+    }
+}
