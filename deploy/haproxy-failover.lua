@@ -1,84 +1,136 @@
--- Closes the connections of a node that fails its checks, but only while other nodes can take its clients.
--- An SDK needs 30 s or more to notice a silent node by itself. docs/load-balancer.md explains the rule.
+-- Decides which nodes get requests, and closes the connections of a failed node, because an SDK needs 30 s or more to
+-- notice a silent one by itself. docs/load-balancer.md explains the rules.
 --
--- After a reload, the old process keeps its connections but stops its checks. The script therefore reads the results
--- from STATUS_SOCKET, on which the newest process listens, and so works in the old processes too.
+-- HAProxy's own checks cannot do this. Each needs a new connection within a fixed timeout, so all of them fail when a
+-- failed node's clients reconnect and congest the network. They also stop in an old process after a reload.
 
-local STATUS_SOCKET = "unix@" .. os.getenv("STATUS_SOCKET")
+local PROBE_SOCKET = "unix@" .. os.getenv("PROBE_SOCKET")
 
--- Time is counted in polls, so that a pause of HAProxy itself does not count.
+local PROBE_INTERVAL_MS = 250
+local PROBE_TIMEOUT_MS = 2000
+
+-- Silence is counted in polls, so that a pause of HAProxy itself does not count.
 local POLL_INTERVAL_MS = 50
--- Exceeds `timeout connect`, so that a request that was still connecting to the failed node has moved to another one.
-local CLOSE_DELAY_POLLS = 8
--- When all nodes resume after a pause, the first ones to answer must not cause the last one to lose its clients.
-local STABLE_POLLS = 40
+-- The longest time between two answers of a node that has no delay.
+local NORMAL_GAP_POLLS = 6
+-- A node has failed after this silence, plus DELAY_FACTOR times the median of its peers' recent delays.
+-- Raise it if single nodes pause for a second. The clients of a failed node then wait longer.
+local FAILED_POLLS = 24
+local DELAY_FACTOR = 3
+-- A delay is forgotten with a half-life of about one second, starting from MAX_PAST_DELAY_POLLS at most.
+local DELAY_DECAY = 0.966
+local MAX_PAST_DELAY_POLLS = 40
+-- After this silence a node gets no new requests, even if most of its peers are silent too.
+local ABSENT_POLLS = 200
+-- A node that has lost its cluster must learn within a second that its peers are silent.
+local COUNTED_READY_POLLS = 12
 
--- The one-based indexes of svname, status and check_status in the CSV of `show stat`, which never change.
-local NAME_INDEX, STATUS_INDEX, CHECK_STATUS_INDEX = 2, 18, 37
+local nodes = {}
+local ready_node_count = 0
 
--- Returns the rows of the servers of the backend `streams`, or no row if the socket does not answer.
-local function read_server_rows()
+local function get_time_ms()
+  local now = core.now()
+  return now.sec * 1000 + now.usec // 1000
+end
+
+local function probe_node(node)
   local socket = core.tcp()
-  socket:settimeout(1)
-  local response = socket:connect(STATUS_SOCKET) and socket:send("show stat streams 4 -1\n") and socket:receive("*a")
+  socket:settimeout(PROBE_TIMEOUT_MS / 1000)
+  local request = "GET /probes/readiness?readyNodes=%d HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n"
+  local response = socket:connect(PROBE_SOCKET)
+    and socket:send(request:format(ready_node_count, node.name))
+    and socket:receive("*a")
   socket:close()
-  local rows = {}
-  for line in (response or ""):gmatch("\n(streams,[^\n]+)") do
-    table.insert(rows, core.tokenize(line, ","))
+  local status = (response or ""):match("^HTTP/1.1 (%d+)")
+  if status and response:find("\r\nx-sync-node:", 1, true) then
+    node.is_ready, node.is_refused, node.silent_polls = status == "200", false, 0
+  elseif status == "503" then
+    -- HAProxy generated this response, because the connection or its TLS handshake was refused.
+    node.is_refused = true
   end
-  return rows
 end
 
--- Returns each node of `rows` by its name, with the number of consecutive polls in which it was down or had answered.
-local function count_polls(previous_nodes, rows)
-  local nodes = {}
-  for _, row in ipairs(rows) do
-    local previous = previous_nodes[row[NAME_INDEX]] or { down_polls = 0, answered_polls = 0 }
-    -- L7OK is the answer 200 and L7OKC any other. Either has the prefix "* " while the next check runs.
-    local has_answered = row[CHECK_STATUS_INDEX]:find("L7OK") ~= nil
-    local is_down = row[STATUS_INDEX] == "DOWN" and not has_answered
-    nodes[row[NAME_INDEX]] = {
-      is_ready = row[STATUS_INDEX] == "UP",
-      down_polls = is_down and previous.down_polls + 1 or 0,
-      answered_polls = has_answered and previous.answered_polls + 1 or 0,
-    }
-  end
-  return nodes
+-- An old process exits only when none of its sockets is open.
+local function is_process_finished()
+  return core.frontends.clients:get_stats().scur == 0 and core.get_info().Stopping == 1
 end
 
--- Returns true if more than half of a failed node's peers have answered for STABLE_POLLS, and one of those is ready.
-local function can_take_clients(nodes)
-  local peer_count, stable_count, has_ready_node = -1, 0, false
-  for _, node in pairs(nodes) do
-    peer_count = peer_count + 1
-    if node.answered_polls >= STABLE_POLLS then
-      stable_count = stable_count + 1
-      has_ready_node = has_ready_node or node.is_ready
+-- Several of these tasks share one node's schedule. A probe that waits for a retransmission therefore does not delay
+-- the next one, which uses another connection, and a late answer still counts.
+local function run_probes(node)
+  while not is_process_finished() do
+    local now_ms = get_time_ms()
+    local start_ms = math.min(math.max(now_ms, node.next_probe_ms), now_ms + PROBE_TIMEOUT_MS)
+    node.next_probe_ms = start_ms + PROBE_INTERVAL_MS
+    core.msleep(math.max(1, start_ms - now_ms))
+    probe_node(node)
+  end
+end
+
+-- Advances every node by one poll, and returns the silence in polls after which a node has failed.
+local function advance_nodes()
+  local delays, ready_count = {}, 0
+  for _, node in ipairs(nodes) do
+    node.silent_polls = node.silent_polls + 1
+    node.delay_polls =
+      math.max(node.silent_polls - NORMAL_GAP_POLLS, math.min(node.delay_polls, MAX_PAST_DELAY_POLLS) * DELAY_DECAY)
+    table.insert(delays, node.delay_polls)
+    if node.is_ready and not node.is_refused and node.silent_polls <= COUNTED_READY_POLLS then
+      ready_count = ready_count + 1
     end
   end
-  return has_ready_node and 2 * stable_count > peer_count
+  ready_node_count = ready_count
+  table.sort(delays)
+  -- More than half of a silent node's peers have this delay or less.
+  return FAILED_POLLS + DELAY_FACTOR * delays[(#delays + 1) // 2]
 end
 
-local function close_connections(node_name)
-  for _, backend in pairs(core.backends) do
-    local server = backend.servers[node_name]
-    if server then
-      server:shut_sess()
-    end
+-- Returns the suffix of the server's method check_force_*. A node in the state nolb gets no new streams.
+local function select_state(node)
+  if node.is_refused or node.has_failed or node.silent_polls >= ABSENT_POLLS then
+    return "down"
   end
+  return node.is_ready and "up" or "nolb"
 end
 
-core.register_task(function()
-  local nodes = {}
-  while true do
-    core.msleep(POLL_INTERVAL_MS)
-    nodes = count_polls(nodes, read_server_rows())
-    if can_take_clients(nodes) then
-      for name, node in pairs(nodes) do
-        if node.down_polls >= CLOSE_DELAY_POLLS then
-          close_connections(name)
-        end
+local function update_servers()
+  local failed_polls = advance_nodes()
+  local has_up_node = false
+  for _, node in ipairs(nodes) do
+    -- A refusal is no effect of congestion. The connections that are left by then have lost their FIN or RST.
+    node.has_failed = node.silent_polls > FAILED_POLLS
+      and (node.has_failed or node.is_refused or node.silent_polls > failed_polls)
+    has_up_node = has_up_node or select_state(node) == "up"
+  end
+  for _, node in ipairs(nodes) do
+    -- If no node is ready, the fault may be in the probes, so HAProxy tries all nodes.
+    local state = has_up_node and select_state(node) or "up"
+    for _, backend_name in ipairs({ "streams", "requests" }) do
+      local server = core.backends[backend_name].servers[node.name]
+      server["check_force_" .. state](server)
+      -- Closing a connection helps its client only if another node can take it.
+      if node.has_failed and ready_node_count > 0 then
+        server:shut_sess()
       end
     end
   end
+end
+
+core.register_init(function()
+  for name in pairs(core.backends.streams.servers) do
+    table.insert(nodes, { name = name, is_ready = true, silent_polls = 0, delay_polls = 0, next_probe_ms = 0 })
+  end
+  for _, node in ipairs(nodes) do
+    for _ = 1, PROBE_TIMEOUT_MS // PROBE_INTERVAL_MS do
+      core.register_task(function()
+        run_probes(node)
+      end)
+    end
+  end
+  core.register_task(function()
+    while true do
+      core.msleep(POLL_INTERVAL_MS)
+      update_servers()
+    end
+  end)
 end)

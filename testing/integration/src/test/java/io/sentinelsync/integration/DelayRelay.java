@@ -6,8 +6,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Relays TCP connections to a loopback port, and delays the bytes that the server sends. */
@@ -15,16 +18,21 @@ final class DelayRelay implements AutoCloseable {
     private final ServerSocket listener =
             new ServerSocket(FreePorts.allocatePort(), 0, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final Set<Socket> openClients = ConcurrentHashMap.newKeySet();
+    private volatile Predicate<Socket> isStalled = client -> false;
 
     DelayRelay(int serverPort, Supplier<Duration> delay) throws IOException {
         threads.submit(() -> {
             while (true) {
                 Socket client = listener.accept();
+                openClients.add(client);
                 threads.submit(() -> {
                     try (client;
                             var server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
                         threads.submit(() -> copyBytes(client, server, () -> Duration.ZERO));
                         return copyBytes(server, client, delay);
+                    } finally {
+                        openClients.remove(client);
                     }
                 });
             }
@@ -35,19 +43,32 @@ final class DelayRelay implements AutoCloseable {
         return listener.getLocalPort();
     }
 
+    /** Holds back the server's bytes on the connections that are open now, or else on all later ones, as lost packets do. */
+    void stallConnections(boolean stallsOpenConnections) {
+        Set<Socket> clients = Set.copyOf(openClients);
+        isStalled = client -> clients.contains(client) == stallsOpenConnections;
+    }
+
+    void resumeConnections() {
+        isStalled = client -> false;
+    }
+
     @Override
     public void close() throws IOException {
         listener.close();
         threads.shutdownNow();
     }
 
-    private static Void copyBytes(Socket source, Socket target, Supplier<Duration> delay)
+    private Void copyBytes(Socket source, Socket target, Supplier<Duration> delay)
             throws IOException, InterruptedException {
         try (target) {
             target.setTcpNoDelay(true);
             var buffer = new byte[16 << 10];
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
                 Thread.sleep(delay.get().toMillis());
+                while (openClients.contains(target) && isStalled.test(target)) {
+                    Thread.sleep(10);
+                }
                 target.getOutputStream().write(buffer, 0, length);
             }
             return null;

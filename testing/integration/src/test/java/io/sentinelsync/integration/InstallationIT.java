@@ -73,7 +73,7 @@ class InstallationIT {
               parts: {auto_subscribe: true, query: "SELECT _id AS id, name FROM parts"}
             """;
 
-    /** The script closes no connection until a new HAProxy has checked the nodes for 2 s. */
+    /** Lets the script forget the delays of its first probes, during which it tolerates a longer silence. */
     private static final long SCRIPT_WARMUP_MILLIS = 2500;
 
     /** A sync stream that never reconnects. */
@@ -82,6 +82,7 @@ class InstallationIT {
     private final Closer resources = Closer.create();
     private final List<SyncStream> streams = new ArrayList<>();
     private final List<ServiceNode> relayedNodes = new ArrayList<>();
+    private final List<DelayRelay> adminRelays = new ArrayList<>();
     private final List<Duration> adminDelays =
             new CopyOnWriteArrayList<>(Collections.nCopies(NODE_INDEXES.size(), Duration.ZERO));
     private volatile boolean isJwksAvailable = true;
@@ -112,6 +113,7 @@ class InstallationIT {
             ServiceNode node = descriptor.nodes().get(index);
             var relay = new DelayRelay(URI.create(node.adminUrl()).getPort(), () -> adminDelays.get(index));
             resources.register(relay::close);
+            adminRelays.add(relay);
             relayedNodes.add(new ServiceNode(node.id(), 0, "", node.syncUrl(), "https://127.0.0.1:" + relay.getPort()));
         }
         admin = descriptor.createAdminClient();
@@ -217,6 +219,26 @@ class InstallationIT {
             checkStreamsContinue(streams);
         } finally {
             Collections.fill(adminDelays, Duration.ZERO);
+        }
+    }
+
+    /** Each of these happens to a healthy node while a failed node's clients reconnect and congest the network. */
+    @ParameterizedTest
+    @ValueSource(strings = {"queueing delay", "loss on new connections", "loss on open connections"})
+    void keepsClientsOfNodeWithCongestedNetwork(String congestion) throws Exception {
+        Thread.sleep(SCRIPT_WARMUP_MILLIS);
+        if (congestion.equals("queueing delay")) {
+            adminDelays.set(0, Duration.ofMillis(400));
+        } else {
+            adminRelays.get(0).stallConnections(congestion.equals("loss on open connections"));
+        }
+        try {
+            Thread.sleep(3000);
+
+            checkStreamsContinue(streams);
+        } finally {
+            adminDelays.set(0, Duration.ZERO);
+            adminRelays.get(0).resumeConnections();
         }
     }
 

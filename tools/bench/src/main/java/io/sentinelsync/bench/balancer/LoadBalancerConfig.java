@@ -38,8 +38,7 @@ public record LoadBalancerConfig(String bindAddress, String configDirectory, Str
         if (!usesTls) {
             // The resolvers would not find a host that only /etc/hosts names.
             config = "global\nnbthread 1\n"
-                    + config.replaceAll(
-                            "default-server (ssl|resolvers) .*| ssl crt .*| check-ssl|parse-resolv-conf", "");
+                    + config.replaceAll("default-server (ssl|resolvers) .*| ssl crt .*|parse-resolv-conf", "");
         }
         return config.lines()
                 .map(String::strip)
@@ -52,9 +51,9 @@ public record LoadBalancerConfig(String bindAddress, String configDirectory, Str
 
     private String adaptServerLine(String line, ServiceNode node) {
         URI adminUrl = URI.create(node.adminUrl());
-        // A planned run has TLS on the admin port only. A check carries no secret.
-        String checkOptions = !usesTls && adminUrl.getScheme().equals("https") ? " check-ssl verify none" : "";
-        return line.replace("port 8081", "port " + adminUrl.getPort() + checkOptions)
+        // A planned run has TLS on the admin port only. A probe carries no secret.
+        String probeOptions = !usesTls && adminUrl.getScheme().equals("https") ? " ssl verify none" : "";
+        return line.replace("sync-0.internal.example:8081", adminUrl.getAuthority() + probeOptions)
                 .replace(
                         "sync-0.internal.example:8080",
                         URI.create(node.syncUrl()).getAuthority())

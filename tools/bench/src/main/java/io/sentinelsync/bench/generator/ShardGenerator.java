@@ -41,7 +41,7 @@ import java.util.stream.Stream;
 public final class ShardGenerator implements Generator {
     private static final int CONNECTIONS_PER_SECOND = 1000;
 
-    /** At the higher rate, the peak's setup saturated the load balancers' machines, and their checks timed out. */
+    /** At the higher rate, the peak's setup saturated the load balancers' machines. */
     private static final int BALANCED_CONNECTIONS_PER_SECOND = 400;
 
     private static final double CONNECT_TIMEOUT_SECONDS = 300;

@@ -18,13 +18,11 @@ import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.Urls;
 import io.sentinelsync.localcluster.ClusterDescriptor;
 import io.sentinelsync.localcluster.ClusterFiles;
 import io.sentinelsync.localcluster.ClusterFiles.NodeAddresses;
 import io.sentinelsync.raft.Member;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -158,14 +156,7 @@ public final class PlanWriter {
                         StandardCopyOption.COPY_ATTRIBUTES);
                 tls.put(file.getKey(), "${PLAN_DIRECTORY}/" + file.getValue().getFileName());
             }
-            // Each load balancer checks every node. With 48 of them, the TLS handshakes overloaded their machines.
-            if (hostsByRole.containsKey(Role.LOAD_BALANCER)
-                    && Urls.isPlainTextBeyondLoopback(
-                            URI.create("http://" + node.addresses().admin()))) {
-                config.withObjectProperty("admin").put("allow_plain_text", true);
-            } else {
-                config.withObjectProperty("admin").set("tls", tls.deepCopy().retain("certificate", "key"));
-            }
+            config.withObjectProperty("admin").set("tls", tls.deepCopy().retain("certificate", "key"));
             configEditor.accept(config);
             node.files().addProcess(name, config, HostFiles.SERVICE_LAUNCHER, "node");
             cluster = ClusterFiles.addToDescriptor(cluster, config);

@@ -44,7 +44,7 @@ class PlanWriterTest {
     }
 
     @Test
-    void namesLoadBalancersToGeneratorsAndChecksNodesWithoutTls() throws IOException {
+    void namesLoadBalancersToGeneratorsAndProbesNodesWithTls() throws IOException {
         writePlan(HOSTS + "- {addresses: lb, roles: [load_balancer, load_balancer]}\n");
 
         assertThat(directory.resolve("plan/db/commands.sh"))
@@ -52,7 +52,8 @@ class PlanWriterTest {
                 .contains("--load-balancer=lb:12000 --load-balancer=lb:12001");
         assertThat(directory.resolve("plan/lb/load-balancer-2.cfg"))
                 .content()
-                .contains("bind lb:12001", "server gateway-2 a2:12003 port 12004\n");
+                .contains(
+                        "bind lb:12001", "server gateway-2 a2:12003\n", "server gateway-2 a2:12004 ssl verify none\n");
     }
 
     @ParameterizedTest
