@@ -1,0 +1,132 @@
+package io.sentinelsync.gateway.service;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.channel.EventLoop;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.sync.RuleSetHub;
+import io.sentinelsync.gateway.sync.SyncEnvironment;
+import io.sentinelsync.gateway.transport.ConnectionRegistry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a gateway's rule sets and its draining follow the metadata. Thread-safe. */
+final class MetadataFollower {
+    private final ClusterClient cluster;
+    private final GatewayThreads threads;
+    private final SyncEnvironment environment;
+    private final ConnectionRegistry connections;
+    private final Map<String, RuleSetHub> hubs;
+
+    @GuardedBy("this")
+    private @Nullable MetadataSnapshot appliedMetadata;
+
+    @GuardedBy("this")
+    private boolean isClosed;
+
+    @GuardedBy("this")
+    private boolean isStopping;
+
+    @GuardedBy("this")
+    private boolean isActive = true;
+
+    /** Only this class changes {@code hubs}. Other threads read it. */
+    MetadataFollower(
+            ClusterClient cluster,
+            GatewayThreads threads,
+            SyncEnvironment environment,
+            ConnectionRegistry connections,
+            Map<String, RuleSetHub> hubs) {
+        this.cluster = cluster;
+        this.threads = threads;
+        this.environment = environment;
+        this.connections = connections;
+        this.hubs = hubs;
+    }
+
+    /** Drains the node, whatever the metadata says later. */
+    synchronized CompletableFuture<Void> drain() {
+        isStopping = true;
+        return connections.drainStreams();
+    }
+
+    synchronized void close() {
+        isClosed = true;
+        ServiceException failure =
+                GatewayError.GATEWAY_UNAVAILABLE.createException("This node is stopping. Retry at another node.");
+        // The hubs stay registered, so that a late request gets status 503 instead of 404.
+        hubs.values().forEach(hub -> hub.close(failure).join());
+    }
+
+    /** Applies this node's current copy, whose version decreases if the metadata is restored from backups. */
+    synchronized void applyMetadata() {
+        MetadataSnapshot snapshot = cluster.metadata().getSnapshot();
+        if (isClosed || snapshot == appliedMetadata) {
+            return;
+        }
+        if (appliedMetadata != null && snapshot.getVersion() <= appliedMetadata.getVersion()) {
+            hubs.values().forEach(RuleSetHub::resetMetadataVersion);
+        }
+        appliedMetadata = snapshot;
+        applyLifecycle(snapshot);
+        connections.reserveDescriptors(countLocalDatabases(snapshot));
+        Set<String> deletedNames = new HashSet<>(hubs.keySet());
+        for (RuleSetRecord ruleSet : snapshot.list(RuleSetRecord.TABLE)) {
+            deletedNames.remove(ruleSet.name());
+            hubs.computeIfAbsent(ruleSet.name(), name -> startHub(ruleSet, snapshot))
+                    .updateRouting(snapshot);
+        }
+        for (String name : deletedNames) {
+            requireNonNull(hubs.remove(name))
+                    .close(GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
+        }
+    }
+
+    private long countLocalDatabases(MetadataSnapshot snapshot) {
+        List<StreamPlacement> streams = snapshot.list(StreamPlacement.TABLE);
+        boolean hasStorage = snapshot.get(NodeRecord.TABLE.getKey(cluster.nodeId()))
+                .filter(node -> node.hasRole(Role.STORAGE))
+                .isPresent();
+        return (hasStorage ? streams.size() : 0)
+                + streams.stream()
+                        .filter(stream -> stream.hasMember(cluster.nodeId()))
+                        .count();
+    }
+
+    /** Drains while an operator has taken this node out of service. */
+    @GuardedBy("this")
+    private void applyLifecycle(MetadataSnapshot snapshot) {
+        boolean wasActive = isActive;
+        isActive = snapshot.get(NodeRecord.TABLE.getKey(cluster.nodeId()))
+                .map(node -> node.lifecycle() == NodeLifecycle.ACTIVE)
+                .orElse(wasActive);
+        if (wasActive && !isActive) {
+            connections.drainStreams();
+        } else if (isActive && !isStopping) {
+            connections.stopDraining();
+        }
+    }
+
+    private RuleSetHub startHub(RuleSetRecord ruleSet, MetadataSnapshot snapshot) {
+        EventLoop loop = threads.eventLoops.next();
+        return RuleSetHub.start(
+                ruleSet,
+                snapshot,
+                environment,
+                GatewayThreads.createExecutor(loop, false),
+                GatewayThreads.createExecutor(loop, true));
+    }
+}

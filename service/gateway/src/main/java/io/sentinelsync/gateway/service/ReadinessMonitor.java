@@ -1,0 +1,81 @@
+package io.sentinelsync.gateway.service;
+
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.service.IsolationDetector.Suspicion;
+import io.sentinelsync.gateway.sync.RuleSetHub;
+import io.sentinelsync.gateway.transport.TransportContext;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fails a gateway's readiness while its node is isolated from the cluster, and sends its clients to other nodes. */
+final class ReadinessMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadinessMonitor.class);
+
+    private final ClusterClient cluster;
+    private final TransportContext transport;
+    private final Map<String, RuleSetHub> hubs;
+    private final IsolationDetector isolationDetector;
+    private final EvictionPolicy evictionPolicy = new EvictionPolicy();
+    private boolean isEvicting;
+
+    ReadinessMonitor(ClusterClient cluster, TransportContext transport, Map<String, RuleSetHub> hubs) {
+        this.cluster = cluster;
+        this.transport = transport;
+        this.hubs = hubs;
+        isolationDetector = new IsolationDetector(cluster.metadata()::readLatest);
+        transport.connections().setReady(!transport.tokenVerifier().awaitsKeys());
+    }
+
+    void recordReadyNodeCount(int count) {
+        evictionPolicy.recordReadyNodeCount(count);
+    }
+
+    /** Runs once per tick, always on the same thread. */
+    void onTimer() {
+        boolean isIsolated = isolationDetector.detectIsolation(assessIsolation());
+        transport
+                .connections()
+                .setReady(!isIsolated && !transport.tokenVerifier().awaitsKeys());
+        boolean shouldEvict = evictionPolicy.shouldEvictClients(isIsolated, System.nanoTime())
+                || cluster.liveness().awaitsInboundTraffic();
+        if (shouldEvict == isEvicting) {
+            return;
+        }
+        isEvicting = shouldEvict;
+        transport.connections().setClusterReachable(!isEvicting);
+        if (isEvicting) {
+            ServiceException failure = GatewayError.GATEWAY_UNAVAILABLE.createException(
+                    "This node cannot reach its cluster. Retry at another node.");
+            LOG.warn("{}: This node cannot reach its cluster and sends its tablets to other nodes.", failure.getCode());
+            hubs.values().forEach(hub -> hub.failRequests(failure));
+        } else {
+            LOG.info("This node reaches its cluster again and accepts tablets.");
+        }
+    }
+
+    private Suspicion assessIsolation() {
+        List<NodeRecord> nodes = cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                .filter(NodeRecord::holdsData)
+                .toList();
+        long unreachableCount = nodes.stream()
+                .filter(node -> !cluster.liveness().isAlive(node.id()))
+                .count();
+        if (unreachableCount > 0
+                && nodes.stream()
+                                .filter(node -> !node.id().equals(cluster.nodeId()))
+                                .count()
+                        == unreachableCount) {
+            return Suspicion.TOTAL;
+        }
+        boolean lacksFeeds = !hubs.isEmpty()
+                && hubs.values().stream().noneMatch(hub -> hub.getStatus().hasLiveFeed());
+        return lacksFeeds || (unreachableCount > 0 && 2 * unreachableCount >= nodes.size())
+                ? Suspicion.PARTIAL
+                : Suspicion.NONE;
+    }
+}
