@@ -1,5 +1,6 @@
 package io.sentinelsync.core;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoalescedRead<T> {
     private final Supplier<CompletableFuture<T>> reader;
+
+    @GuardedBy("this")
     private boolean isReading;
+
+    @GuardedBy("this")
     private @Nullable CompletableFuture<T> nextResult;
 
     /** {@code reader} must not throw, and its result must eventually complete. */
@@ -42,7 +47,7 @@ public final class CoalescedRead<T> {
             isReading = result != null;
         }
         if (result != null) {
-            reader.get().whenComplete((value, failure) -> {
+            Futures.onCompletion(reader.get(), (value, failure) -> {
                 startNextRead();
                 if (failure == null) {
                     result.complete(value);

@@ -8,7 +8,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Ends and combines chains of futures. A future keeps an exception to itself, so every chain needs an explicit end. */
@@ -34,6 +36,22 @@ public final class Futures {
                 executor));
     }
 
+    /** Like {@link #onCompletion}, if a failure of {@code future} needs no reaction from this caller. */
+    public static <T> void onSuccess(CompletableFuture<T> future, Consumer<? super T> callback) {
+        onSuccess(future, callback, Runnable::run);
+    }
+
+    public static <T> void onSuccess(CompletableFuture<T> future, Consumer<? super T> callback, Executor executor) {
+        onCompletion(
+                future,
+                (value, failure) -> {
+                    if (failure == null) {
+                        callback.accept(value);
+                    }
+                },
+                executor);
+    }
+
     /** Logs the failure of work that is not expected to fail. Cancellation and a stopped executor are not failures. */
     public static void logFailure(CompletableFuture<?> future) {
         ignoreResult(future.exceptionally(failure -> {
@@ -47,6 +65,12 @@ public final class Futures {
 
     /** States that the outcome of {@code unused} has no consequence, or reaches its owner by another path. */
     public static void ignoreResult(Future<?> unused) {}
+
+    /** Starts {@code task} on {@code executor}, and completes with the outcome of the future that it returns. */
+    @SuppressWarnings("FutureReturnValueIgnored") // thenCompose consumes the nested future.
+    public static <T> CompletableFuture<T> composeAsync(Supplier<CompletableFuture<T>> task, Executor executor) {
+        return CompletableFuture.supplyAsync(task, executor).thenCompose(result -> result);
+    }
 
     /** Returns the results of the {@code calls} that succeed, once all have ended. Never fails. */
     public static <T> CompletableFuture<List<T>> collectResults(Stream<CompletableFuture<T>> calls) {

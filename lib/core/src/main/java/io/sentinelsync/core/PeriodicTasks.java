@@ -1,23 +1,26 @@
 package io.sentinelsync.core;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Schedules repeated tasks. An executor by itself stops repeating a task that throws, and reports nothing. */
+/** Schedules tasks. An executor by itself stops repeating a task that throws, and reports nothing. */
 public final class PeriodicTasks {
     private static final RateLimitedLogger ONE_TIME_TASK_LOG = new RateLimitedLogger(PeriodicTasks.class);
 
     private PeriodicTasks() {}
 
     /** Repeats {@code task} with {@code delay} between runs, and reports its failures with {@link #guardTask}. */
+    @CanIgnoreReturnValue
     public static ScheduledFuture<?> scheduleTask(
             ScheduledExecutorService executor, Runnable task, long initialDelay, long delay, TimeUnit unit) {
         return executor.scheduleWithFixedDelay(guardTask(task), initialDelay, delay, unit);
     }
 
     /** Like {@link #scheduleTask}, with {@code period} between the starts of runs. */
+    @CanIgnoreReturnValue
     public static ScheduledFuture<?> scheduleAtFixedRate(
             ScheduledExecutorService executor, Runnable task, long initialDelay, long period, TimeUnit unit) {
         return executor.scheduleAtFixedRate(guardTask(task), initialDelay, period, unit);
@@ -27,6 +30,7 @@ public final class PeriodicTasks {
      * Like {@link #scheduleAtFixedRate}, at multiples of {@code period} on the monotonic clock. All such tasks of a thread
      * then share one wake-up, which costs more than a short task does.
      */
+    @CanIgnoreReturnValue
     public static ScheduledFuture<?> scheduleAligned(
             ScheduledExecutorService executor, Runnable task, Duration period) {
         long periodNanos = period.toNanos();
@@ -39,8 +43,10 @@ public final class PeriodicTasks {
     }
 
     /** Runs {@code task} once after {@code delay}, and reports its failure with {@link #guardTask}. */
-    public static void scheduleOnce(ScheduledExecutorService executor, Runnable task, long delay, TimeUnit unit) {
-        Futures.ignoreResult(executor.schedule(guardTask(task, ONE_TIME_TASK_LOG), delay, unit));
+    @CanIgnoreReturnValue
+    public static ScheduledFuture<?> scheduleOnce(
+            ScheduledExecutorService executor, Runnable task, long delay, TimeUnit unit) {
+        return executor.schedule(guardTask(task, ONE_TIME_TASK_LOG), delay, unit);
     }
 
     /** Shortens {@code delayNanos} by less than {@code slotNanos}, so that it ends at a multiple of {@code slotNanos}. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
@@ -148,14 +149,14 @@ final class LeaderOperations {
                         .transferLeadership(createTransferRequest(RatisPeers.toPeerId(target))));
             } finally {
                 // If this member still leads, its entries in flight must be applied before onLeaderReady.
-                CompletableFuture.allOf(announced, submitRecord(ByteString.EMPTY, 0))
-                        .whenCompleteAsync(
-                                (ignored, failure) -> {
-                                    adapter.setSuspended(false);
-                                    transferring.set(false);
-                                    adapter.announceLeadership();
-                                },
-                                member.getHost().pool());
+                Futures.onCompletion(
+                        CompletableFuture.allOf(announced, submitRecord(ByteString.EMPTY, 0)),
+                        (ignored, failure) -> {
+                            adapter.setSuspended(false);
+                            transferring.set(false);
+                            adapter.announceLeadership();
+                        },
+                        member.getHost().pool());
             }
         });
     }
@@ -204,7 +205,7 @@ final class LeaderOperations {
 
     private CompletableFuture<Bytes> extractResult(CompletableFuture<RaftClientReply> pendingReply) {
         var extracted = new CompletableFuture<Bytes>();
-        pendingReply.whenComplete((reply, failure) -> {
+        Futures.onCompletion(pendingReply, (reply, failure) -> {
             if (reply != null && reply.isSuccess() && reply.getMessage() instanceof StateMachineAdapter.Result result) {
                 extracted.complete(result.value());
             } else {

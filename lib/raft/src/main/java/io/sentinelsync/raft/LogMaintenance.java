@@ -2,6 +2,7 @@ package io.sentinelsync.raft;
 
 import com.google.common.io.Closer;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -64,7 +65,7 @@ final class LogMaintenance {
             } else if (!isJoining && appender.isRunning() && member.getAdapter().isLeading()) {
                 // Elected in a joint configuration, Ratis keeps the removed voter's appender and cannot add it again.
                 LOG.info("The leader of {} steps down after completing a membership change", member.getGroup());
-                member.getLeaderOperations().stepDown();
+                Futures.ignoreResult(member.getLeaderOperations().stepDown());
                 return;
             }
         }
@@ -83,14 +84,14 @@ final class LogMaintenance {
                         voterCount);
                 // Its vote requests would reset the followers' election timers.
                 member.deferCampaign(Duration.ofSeconds(1));
-                member.getLeaderOperations().stepDown();
+                Futures.ignoreResult(member.getLeaderOperations().stepDown());
             }
             case HAND_OVER -> {
                 LOG.warn(
                         "The leader of {} hands over: {}",
                         member.getGroup(),
                         reachable ? "its disk is slower than its followers'" : "no follower's node can call it");
-                member.getLeaderOperations().handOverLeadership();
+                Futures.ignoreResult(member.getLeaderOperations().handOverLeadership());
             }
         }
     }

@@ -3,6 +3,7 @@ package io.sentinelsync.raft;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ final class MessageDispatcher {
         return executor.callMember(mayBlock, member -> {
             member.getInboundHandler().updateEvidence(request);
             if (member.getInboundHandler().hasDiverged(request.body())) {
-                executor.runLifecycleStep(() -> supervisor.discardDivergedLog(member));
+                Futures.logFailure(executor.runLifecycleStep(() -> supervisor.discardDivergedLog(member)));
                 throw executor.createRecoveringError();
             }
             return member.getInboundHandler().handleAppend(request);

@@ -3,6 +3,7 @@ package io.sentinelsync.raft;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.RpcMethod;
 import java.time.Duration;
@@ -333,10 +334,11 @@ final class PipelinedAppender extends LogAppenderBase {
                 header, durable, member.getGroup().isUnverified(), member.getReplicatedIndex(), body.build());
         int requestGeneration = generation;
         long sentNanos = System.nanoTime();
-        member.getHost()
-                .rpc()
-                .call(target.address(), method, request, durable ? APPEND_TIMEOUT : HEARTBEAT_TIMEOUT)
-                .whenComplete((reply, failure) -> {
+        Futures.onCompletion(
+                member.getHost()
+                        .rpc()
+                        .call(target.address(), method, request, durable ? APPEND_TIMEOUT : HEARTBEAT_TIMEOUT),
+                (reply, failure) -> {
                     health.recordOutcome(request, sentNanos, reply, failure);
                     AppendEntriesReplyProto accepted = acceptReply(reply);
                     executor.execute(false, () -> {

@@ -7,6 +7,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.sentinelsync.core.Futures;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -57,7 +58,7 @@ final class AcceptLimiter extends ChannelInboundHandlerAdapter {
         Optional<Channel> evicted = addSocket(remote.getAddress(), channel);
         context.fireChannelRead(channel);
         channel.closeFuture().addListener(closed -> removeSocket(remote.getAddress(), channel));
-        evicted.ifPresent(Channel::close);
+        evicted.map(Channel::close).ifPresent(Futures::ignoreResult);
     }
 
     /** Exempts {@code channel} from the limit. */

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -82,7 +83,7 @@ final class Dialer implements AutoCloseable {
                 // If the kernel assigns the target's own port and nothing listens there, TCP connects the socket to
                 // itself, and its own keepalives would keep it open. A linger of 0 frees the port at once.
                 channel.config().setOption(ChannelOption.SO_LINGER, 0);
-                channel.close();
+                Futures.ignoreResult(channel.close());
                 result.completeExceptionally(new ConnectException("nothing listens on " + target));
             } else {
                 result.complete(channel);

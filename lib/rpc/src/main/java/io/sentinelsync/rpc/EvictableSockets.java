@@ -2,6 +2,7 @@ package io.sentinelsync.rpc;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.Channel;
+import io.sentinelsync.core.Futures;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public final class EvictableSockets {
     public boolean closeOldestAbove(long maxBytes) {
         Channel oldest = removeOldestAbove(maxBytes);
         if (oldest != null) {
-            oldest.close();
+            Futures.ignoreResult(oldest.close());
         }
         return oldest != null;
     }

@@ -13,6 +13,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import java.io.IOException;
 import java.util.function.Consumer;
 
@@ -86,7 +87,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     public final void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent idle) {
             if (idle.state() == IdleState.WRITER_IDLE) {
-                context.writeAndFlush(encodeFrame(KEEPALIVE, ONE_WAY_CALL_ID, writer -> {}));
+                Futures.ignoreResult(context.writeAndFlush(encodeFrame(KEEPALIVE, ONE_WAY_CALL_ID, writer -> {})));
             } else {
                 exceptionCaught(context, new IOException("no data for %d s".formatted(READ_TIMEOUT_SECONDS)));
             }
@@ -96,6 +97,6 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         handleFailure(context.channel(), cause);
-        context.close();
+        Futures.ignoreResult(context.close());
     }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
@@ -45,7 +46,8 @@ final class InboundConnection extends FrameHandler {
         if (!hasReceivedFrame) {
             peerGreeting = greeting;
             reportFirstFrame(channel);
-            channel.writeAndFlush(encodeGreeting(server.handshake().createGreeting(channel)));
+            Futures.ignoreResult(
+                    channel.writeAndFlush(encodeGreeting(server.handshake().createGreeting(channel))));
         }
     }
 
@@ -112,10 +114,10 @@ final class InboundConnection extends FrameHandler {
             LOG.warn("An RPC handler failed", failure);
         }
         if (callId != ONE_WAY_CALL_ID) {
-            channel.writeAndFlush(encodeFrame(
+            Futures.ignoreResult(channel.writeAndFlush(encodeFrame(
                     FAILURE,
                     callId,
-                    writer -> writer.writeString(failure.getCode()).writeString(failure.getMessage())));
+                    writer -> writer.writeString(failure.getCode()).writeString(failure.getMessage()))));
         }
     }
 }

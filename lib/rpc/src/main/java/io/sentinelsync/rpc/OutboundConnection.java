@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.time.Duration;
@@ -144,7 +145,7 @@ final class OutboundConnection extends FrameHandler {
     void startSending(Channel connected) {
         channel = connected;
         attachTo(connected);
-        connected.write(encodeGreeting(handshake.createGreeting(connected)));
+        Futures.ignoreResult(connected.write(encodeGreeting(handshake.createGreeting(connected))));
         queuedFrames.forEach(frame -> sendQueue.writeFrame(connected, frame));
         queuedFrames.clear();
         connected.flush();
@@ -154,7 +155,7 @@ final class OutboundConnection extends FrameHandler {
     void closeUnlessConnectedTo(long processId) {
         if (channel != null && peerGreeting != null && peerGreeting.processId() != processId) {
             failConnection(new IOException("the peer has restarted"));
-            channel.close();
+            Futures.ignoreResult(channel.close());
         }
     }
 
@@ -163,7 +164,7 @@ final class OutboundConnection extends FrameHandler {
         peerGreeting = greeting;
         if (!greeting.advertisedAddress().equals(peer) && locations.markMisdirected(peer)) {
             failConnection(new IOException("its name resolves to the node " + greeting.advertisedAddress()));
-            source.close();
+            Futures.ignoreResult(source.close());
         }
     }
 

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
@@ -150,7 +151,7 @@ public final class Rpc implements AutoCloseable {
     public <Q> void send(Address peer, RpcMethod<Q, ?> method, Q message) {
         try {
             if (peer.equals(address)) {
-                getLocalLoop(method).execute(() -> invokeLocally(method, message));
+                getLocalLoop(method).execute(() -> Futures.ignoreResult(invokeLocally(method, message)));
             } else {
                 OutboundConnection connection = getConnection(peer, method);
                 connection.submitFrame(
@@ -180,7 +181,7 @@ public final class Rpc implements AutoCloseable {
 
     private <Q, R> void callLocally(
             RpcMethod<Q, R> method, Q request, Duration timeout, CompletableFuture<R> response) {
-        invokeLocally(method, request).whenComplete((value, failure) -> {
+        Futures.onCompletion(invokeLocally(method, request), (value, failure) -> {
             if (failure == null) {
                 response.complete(value);
             } else {
@@ -193,7 +194,7 @@ public final class Rpc implements AutoCloseable {
                             () -> response.completeExceptionally(createTimeoutError(address, method, timeout)),
                             timeout.toNanos(),
                             TimeUnit.NANOSECONDS);
-            response.whenComplete((value, failure) -> timer.cancel(false));
+            Futures.onCompletion(response, (value, failure) -> timer.cancel(false));
         }
     }
 
@@ -217,13 +218,14 @@ public final class Rpc implements AutoCloseable {
                     locations,
                     new SendQueue(sendBudget),
                     closed -> connections.remove(route, closed));
-            dialer.connectTo(peer, eventLoop, channel -> {
+            Futures.onCompletion(
+                    dialer.connectTo(peer, eventLoop, channel -> {
                         if (clientTls != null) {
                             channel.pipeline().addLast(clientTls.newHandler(channel.alloc(), peer.host(), peer.port()));
                         }
                         connection.startSending(channel);
-                    })
-                    .whenComplete((connected, failure) -> {
+                    }),
+                    (connected, failure) -> {
                         if (failure != null) {
                             eventLoop.execute(() -> connection.failConnection(failure));
                         }

@@ -6,6 +6,7 @@ import com.google.common.io.Resources;
 import io.sentinelsync.admin.ClusterDirectory;
 import io.sentinelsync.cli.rules.RulesCommand;
 import io.sentinelsync.cli.status.StatusCommand;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.server.config.ConfigValues;
 import java.io.IOException;
@@ -51,7 +52,8 @@ public final class Main {
         if (parentPid != null) {
             Runnable halt = () -> Runtime.getRuntime().halt(1);
             ProcessHandle.of(parentPid)
-                    .ifPresentOrElse(parent -> parent.onExit().thenRun(halt), halt);
+                    .ifPresentOrElse(
+                            parent -> Futures.logFailure(parent.onExit().thenRun(halt)), halt);
         }
         var root = new CommandLine(new Main());
         Tools.findInstalled().ifPresent(tools -> tools.addCommands(root));

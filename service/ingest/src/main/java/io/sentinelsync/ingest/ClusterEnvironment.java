@@ -9,6 +9,7 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.IngestEnvironment;
@@ -52,7 +53,7 @@ final class ClusterEnvironment implements IngestEnvironment {
     @Override
     public void scheduleTask(long delayNanos, Runnable task) {
         try {
-            cluster.rpc().getEventLoops().schedule(task, delayNanos, NANOSECONDS);
+            PeriodicTasks.scheduleOnce(cluster.rpc().getEventLoops(), task, delayNanos, NANOSECONDS);
         } catch (RejectedExecutionException e) {
             // The node is stopping.
         }

@@ -3,6 +3,7 @@ package io.sentinelsync.cluster.metadata;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftError;
@@ -93,9 +94,9 @@ final class MetadataServer {
             MetadataImage.Delta delta = leader.state.computeDelta(copy.commandId());
             if (index - Math.max(delta.version(), lastPaddingIndex.get()) > MAX_UNPURGEABLE_ENTRIES) {
                 lastPaddingIndex.set(index);
-                leader.log.append(new MetadataCommand.Update(
+                Futures.ignoreResult(leader.log.append(new MetadataCommand.Update(
                                 MetadataClient.generateCommandId(), delta.version(), new MetadataChanges())
-                        .encodeCommand());
+                        .encodeCommand()));
             }
             return delta;
         });

@@ -8,6 +8,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -173,9 +174,10 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
 
     private void followLeader() {
         if (!client.isClosed()) {
-            client.awaitChange()
-                    .thenCompose(changed -> changed ? readLatest() : completedFuture(getSnapshot()))
-                    .whenComplete((snapshot, failure) -> {
+            Futures.onCompletion(
+                    client.awaitChange()
+                            .thenCompose(changed -> changed ? readLatest() : completedFuture(getSnapshot())),
+                    (snapshot, failure) -> {
                         lacksLeader = failure != null;
                         if (failure == null) {
                             reportedVoters = List.of();

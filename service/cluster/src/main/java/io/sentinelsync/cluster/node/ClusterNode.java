@@ -15,6 +15,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.placement.PlacementController;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DiskBudget;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -97,7 +98,7 @@ public final class ClusterNode implements AutoCloseable {
             node.close();
             throw e;
         }
-        node.fatalError.thenAccept(onFatalError);
+        Futures.logFailure(node.fatalError.thenAccept(onFatalError));
         node.registerGauges();
         return node;
     }

@@ -10,6 +10,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.DurableFiles;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
@@ -84,9 +85,10 @@ final class FoundingGuard {
     /** Handles a heartbeat from {@code sender}, which belongs to another cluster. Does not block. */
     void handleForeignHeartbeat(Address sender, boolean isFromCoordinator) {
         if (isChecking.compareAndSet(false, true)) {
-            metadata.readVotersAt(sender)
-                    .thenAcceptAsync(voters -> checkFounding(sender, isFromCoordinator, voters))
-                    .whenComplete((result, failure) -> isChecking.set(false));
+            Futures.onCompletion(
+                    metadata.readVotersAt(sender)
+                            .thenAcceptAsync(voters -> checkFounding(sender, isFromCoordinator, voters)),
+                    (result, failure) -> isChecking.set(false));
         }
     }
 

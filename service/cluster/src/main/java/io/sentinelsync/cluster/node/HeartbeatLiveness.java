@@ -3,6 +3,7 @@ package io.sentinelsync.cluster.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -12,6 +13,7 @@ import io.sentinelsync.cluster.placement.NodeHealth;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.rpc.Lane;
@@ -128,16 +130,20 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
             if (!node.id().equals(settings.nodeId())) {
                 Peer peer = peers.computeIfAbsent(node.id(), id -> new Peer(!node.failed()));
                 long sentNanos = System.nanoTime();
-                rpc.call(node.address(), HEARTBEAT, heartbeat, TIMEOUT)
-                        .whenComplete(
-                                (accepted, failure) -> peer.recordOutcome(sentNanos, failure == null && accepted));
+                Futures.onCompletion(
+                        rpc.call(node.address(), HEARTBEAT, heartbeat, TIMEOUT),
+                        (accepted, failure) -> peer.recordOutcome(sentNanos, failure == null && accepted));
             }
         }
     }
 
     private final class Peer {
         private volatile boolean alive;
+
+        @GuardedBy("this")
         private long lastSentNanos = System.nanoTime();
+
+        @GuardedBy("this")
         private long changedNanos = System.nanoTime() - settings.settleTime().toNanos();
 
         Peer(boolean alive) {

@@ -2,11 +2,13 @@ package io.sentinelsync.cluster.node;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
 import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import java.time.Instant;
@@ -34,10 +36,14 @@ final class MetadataEventLog implements EventLog, AutoCloseable {
     private final NodeId nodeId;
     private final ReplicatedMetadata metadata;
     private final MeterRegistry meters;
+
+    @GuardedBy("this")
     private final Deque<ClusterEvent> pendingEvents = new ArrayDeque<>();
     /** Completes when no event is pending or being sent. */
+    @GuardedBy("this")
     private CompletableFuture<Boolean> drained = CompletableFuture.completedFuture(true);
 
+    @GuardedBy("this")
     private boolean closed;
 
     MetadataEventLog(NodeId nodeId, ReplicatedMetadata metadata, MeterRegistry meters) {
@@ -89,10 +95,13 @@ final class MetadataEventLog implements EventLog, AutoCloseable {
                 return;
             }
         }
-        metadata.appendHistory(ClusterEvent.TABLE, batch, MAX_EVENT_COUNT)
-                .whenCompleteAsync((result, failure) -> sendBatch(failure == null ? List.of() : batch), BATCH_DELAY);
+        Futures.onCompletion(
+                metadata.appendHistory(ClusterEvent.TABLE, batch, MAX_EVENT_COUNT),
+                (result, failure) -> sendBatch(failure == null ? List.of() : batch),
+                BATCH_DELAY);
     }
 
+    @GuardedBy("this")
     private void dropOldestEvents() {
         while (pendingEvents.size() > MAX_EVENT_COUNT) {
             pendingEvents.remove();

@@ -1,6 +1,7 @@
 package io.sentinelsync.control.verify;
 
 import com.google.common.base.CharMatcher;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import java.util.ArrayList;
@@ -19,13 +20,29 @@ final class Findings {
 
     private final String id = UUID.randomUUID().toString();
     private final StreamId streamId;
+
+    @GuardedBy("this")
     private final Map<String, Integer> unverifiedCopies = new TreeMap<>();
+
+    @GuardedBy("this")
     private final List<String> differences = new ArrayList<>();
+
+    @GuardedBy("this")
     private VerificationReport.State state = VerificationReport.State.RUNNING;
+
+    @GuardedBy("this")
     private @Nullable String failure;
+
+    @GuardedBy("this")
     private long sourceDocumentCount;
+
+    @GuardedBy("this")
     private long storedRowCount;
+
+    @GuardedBy("this")
     private long changedRowCount;
+
+    @GuardedBy("this")
     private long differenceCount;
 
     Findings(StreamId streamId) {

@@ -1,6 +1,7 @@
 package io.sentinelsync.control.verify;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -42,6 +43,8 @@ public final class VerificationService implements AutoCloseable {
     private final RocksResources resources;
     private final Path scratchDirectory;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(DaemonThreads.createFactory("verify"));
+
+    @GuardedBy("this")
     private @Nullable Findings latest;
 
     /** {@code scratchDirectory} is created and deleted as needed. */

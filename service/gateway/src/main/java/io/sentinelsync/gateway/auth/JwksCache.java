@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.auth;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
@@ -7,6 +8,7 @@ import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jose.util.ResourceRetriever;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewayStatistics.JwksFailure;
@@ -39,10 +41,19 @@ final class JwksCache {
     private final InstantSource clock;
     private final Executor fetchExecutor;
     private final long createdAtMillis;
+
+    @GuardedBy("this")
     private List<VerificationKey> keys = List.of();
+
+    @GuardedBy("this")
     private long fetchedAtMillis;
+
+    @GuardedBy("this")
     private long attemptedAtMillis;
+
     private volatile @Nullable String failureCause;
+
+    @GuardedBy("this")
     private CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
 
     JwksCache(URI url, boolean allowsPlainText, InstantSource clock, Executor fetchExecutor) {
@@ -91,7 +102,7 @@ final class JwksCache {
 
     synchronized void refreshIfDue() {
         if (failureCause != null || Math.abs(clock.millis() - fetchedAtMillis) > REFRESH_AFTER_MILLIS) {
-            refreshKeys();
+            Futures.logFailure(refreshKeys());
         }
     }
 

@@ -9,6 +9,7 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewaySettings;
@@ -179,7 +180,7 @@ public final class TokenVerifier {
         if (signingKeys.isEmpty()) {
             if (keys.get(0).keyId() == null) {
                 // A key without an ID matches every token, so a rotation shows only as a failed signature.
-                caches.forEach(JwksCache::refreshKeys);
+                caches.forEach(cache -> Futures.logFailure(cache.refreshKeys()));
             }
             throw GatewayError.TOKEN_SIGNATURE_INVALID.createException("The token's signature is invalid.");
         }

@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.service;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.FailureTimeouts;
 import java.util.concurrent.TimeUnit;
 
@@ -19,12 +20,25 @@ final class EvictionPolicy {
 
     private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    @GuardedBy("this")
     private long tickCount;
+
+    @GuardedBy("this")
     private long lastTickNanos;
+
+    @GuardedBy("this")
     private int readyNodeCount;
+
+    @GuardedBy("this")
     private long reportExpiryTick;
+
+    @GuardedBy("this")
     private long outageExpiryTick;
+
+    @GuardedBy("this")
     private long isolatedTicks;
+
+    @GuardedBy("this")
     private boolean isEvicting;
 
     /** {@code count} includes this node until the load balancer has seen that it is not ready. */

@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
@@ -237,7 +238,7 @@ public final class GatewayService implements AutoCloseable {
         subscription.close();
         ticker.cancel(false);
         if (serverChannel.isOpen()) {
-            serverChannel.close();
+            Futures.ignoreResult(serverChannel.close());
         }
         follower.close();
         threads.close();

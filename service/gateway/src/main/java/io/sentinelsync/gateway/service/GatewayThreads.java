@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.rpc.Transports;
@@ -65,7 +66,7 @@ final class GatewayThreads implements AutoCloseable {
         return task -> {
             try {
                 if (runsAfterIo) {
-                    loop.schedule(task, 0, NANOSECONDS);
+                    PeriodicTasks.scheduleOnce(loop, task, 0, NANOSECONDS);
                 } else {
                     loop.execute(task);
                 }

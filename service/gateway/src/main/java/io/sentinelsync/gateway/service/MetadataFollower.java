@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.sync.RuleSetHub;
@@ -90,8 +91,8 @@ final class MetadataFollower {
                     .updateRouting(snapshot);
         }
         for (String name : deletedNames) {
-            requireNonNull(hubs.remove(name))
-                    .close(GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
+            Futures.logFailure(requireNonNull(hubs.remove(name))
+                    .close(GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name))));
         }
     }
 
@@ -114,7 +115,7 @@ final class MetadataFollower {
                 .map(node -> node.lifecycle() == NodeLifecycle.ACTIVE)
                 .orElse(wasActive);
         if (wasActive && !isActive) {
-            connections.drainStreams();
+            Futures.logFailure(connections.drainStreams());
         } else if (isActive && !isStopping) {
             connections.stopDraining();
         }

@@ -1,6 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.stream.StreamHead;
@@ -108,8 +109,8 @@ final class AdmissionBounds {
         var answer = new CompletableFuture<Long>();
         CompletableFuture<Long> result =
                 read.exceptionallyCompose(failure -> answer.exceptionallyCompose(ignored -> read));
-        answer.thenAccept(result::complete);
-        read.thenAccept(answer::complete);
+        Futures.onSuccess(answer, result::complete);
+        Futures.onSuccess(read, answer::complete);
         hubExecutor.execute(() -> unroutedReads.add(new UnroutedRead(
                 userKey, streamId, read, answer, environment.nanoClock().getAsLong())));
         return result;

@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.sync;
 
 import com.google.common.collect.Lists;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
@@ -75,20 +76,20 @@ final class BucketLoader {
         var summaries = storage.readSummaries(batch.point(), names);
         var rows = LookupRows.readBuckets(
                 storage, batch.point(), names.stream().filter(Buckets::isLookup).toList());
-        CompletableFuture.allOf(summaries, rows)
-                .whenCompleteAsync(
-                        (ignored, failure) -> {
-                            activeBucketCount -= batch.buckets().size();
-                            if (failure == null) {
-                                completeBatch(batch, summaries.join(), rows.join());
-                            } else {
-                                failedBatches.add(batch);
-                                // Retries merge into one batch, so a count of batches would hide how many clients wait.
-                                batch.buckets().forEach(bucket -> failureListener.accept(failure));
-                            }
-                            startBatches();
-                        },
-                        scheduler);
+        Futures.onCompletion(
+                CompletableFuture.allOf(summaries, rows),
+                (ignored, failure) -> {
+                    activeBucketCount -= batch.buckets().size();
+                    if (failure == null) {
+                        completeBatch(batch, summaries.join(), rows.join());
+                    } else {
+                        failedBatches.add(batch);
+                        // Retries merge into one batch, so a count of batches would hide how many clients wait.
+                        batch.buckets().forEach(bucket -> failureListener.accept(failure));
+                    }
+                    startBatches();
+                },
+                scheduler);
     }
 
     private void completeBatch(Batch batch, List<BucketSummary> summaries, Map<String, LookupRows> rows) {

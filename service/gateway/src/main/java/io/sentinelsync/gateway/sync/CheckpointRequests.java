@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Range;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
@@ -230,18 +231,16 @@ final class CheckpointRequests {
             return;
         }
         request.isReadingEpoch = true;
-        environment
-                .metadataReader()
-                .get()
-                .whenCompleteAsync(
-                        (snapshot, failure) -> {
-                            request.isReadingEpoch = false;
-                            if (failure == null && !request.answer.isDone()) {
-                                request.epoch = SentinelEpoch.readFrom(snapshot);
-                                completeOrResend(request);
-                            }
-                        },
-                        hubExecutor);
+        Futures.onCompletion(
+                environment.metadataReader().get(),
+                (snapshot, failure) -> {
+                    request.isReadingEpoch = false;
+                    if (failure == null && !request.answer.isDone()) {
+                        request.epoch = SentinelEpoch.readFrom(snapshot);
+                        completeOrResend(request);
+                    }
+                },
+                hubExecutor);
     }
 
     /** A bump from before the counter passed the fence cannot be the answer, so the nonce needs another. */

@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.sync;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.ReadPoint;
@@ -103,7 +104,8 @@ final class PageReader {
                             .mapToObj(index -> Page.fromStorage(
                                     names.get(index), lineRanges.get(index), pages.get(index), decompressor))
                             .toList());
-            result.whenCompleteAsync(
+            Futures.onCompletion(
+                    result,
                     (pages, failure) -> {
                         activeCount--;
                         startReads();

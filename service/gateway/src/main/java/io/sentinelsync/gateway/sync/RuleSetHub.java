@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -107,8 +107,7 @@ public final class RuleSetHub {
     public Session openSession(long userKey, StreamRequest request, SessionOutput output) {
         var session = new Session(this, userKey, request, output);
         // Registering first means that a checkpoint request is either below the heads read next or seen in the feed.
-        CompletableFuture.supplyAsync(() -> registerSession(session), scheduler::executeInBackground)
-                .thenCompose(Function.identity())
+        Futures.logFailure(Futures.composeAsync(() -> registerSession(session), scheduler::executeInBackground)
                 .thenCompose(ignored -> requestCheckpointIfMoved(userKey, request))
                 .thenCompose(ignored -> environment.metadataReader().get())
                 .thenCompose(snapshot -> readHeadsAndAdmit(session, snapshot))
@@ -117,7 +116,7 @@ public final class RuleSetHub {
                             session.fail(ServiceException.from(failure));
                             return null;
                         },
-                        scheduler);
+                        scheduler));
         return session;
     }
 

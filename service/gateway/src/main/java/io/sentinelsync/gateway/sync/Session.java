@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.UserInspection;
@@ -179,7 +180,8 @@ public final class Session {
     }
 
     private <T> void resumeAfter(CompletableFuture<T> future, Consumer<T> resultHandler) {
-        future.whenCompleteAsync(
+        Futures.onCompletion(
+                future,
                 (result, failure) -> {
                     if (isClosed()) {
                         return;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.stream.FeedEntry;
@@ -137,7 +138,7 @@ final class StreamView implements BucketListener {
     /** Receives the requests of {@code userKey} without pacing until {@code answer} completes. */
     void prioritizeUser(long userKey, CompletableFuture<?> answer) {
         feed.prioritizeUser(userKey);
-        answer.whenCompleteAsync((ignored, failure) -> feed.releaseUser(userKey), scheduler);
+        Futures.onCompletion(answer, (ignored, failure) -> feed.releaseUser(userKey), scheduler);
     }
 
     @Nullable

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.rocksdb.RocksResources;
@@ -155,7 +157,8 @@ public final class ConnectionRegistry {
             return () -> {};
         }
         idleSockets.putSocket(channel, 0);
-        Future<?> timer = channel.eventLoop().schedule(() -> channel.close(), timeoutSeconds, SECONDS);
+        Future<?> timer = PeriodicTasks.scheduleOnce(
+                channel.eventLoop(), () -> Futures.ignoreResult(channel.close()), timeoutSeconds, SECONDS);
         return () -> {
             timer.cancel(false);
             idleSockets.removeSocket(channel);

@@ -2,6 +2,8 @@ package io.sentinelsync.gateway.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.rpc.EvictableSockets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +49,7 @@ final class Drain {
             streams.get(index).channel.closeFuture().addListener(ignored -> closure.complete(null));
             scheduleNotice(streams.get(index), FIRST_NOTICE_MILLIS + periodMillis * index / closures.length);
         }
-        CompletableFuture.allOf(closures)
+        Futures.logFailure(CompletableFuture.allOf(closures)
                 .thenRunAsync(
                         () -> {
                             acceptsStreams = false;
@@ -57,7 +59,7 @@ final class Drain {
                             }
                             pollSockets(socketCount, MAX_POLL_COUNT);
                         },
-                        createDelayedExecutor(GRACE_MILLIS));
+                        createDelayedExecutor(GRACE_MILLIS)));
     }
 
     /** Returns a future that completes when the last socket has closed, or about 23 s after the start. */
@@ -86,7 +88,7 @@ final class Drain {
                 stream.scheduleClose(RECONNECT_TIMEOUT_MILLIS);
             }
         };
-        stream.channel.eventLoop().schedule(notice, delayMillis, MILLISECONDS);
+        PeriodicTasks.scheduleOnce(stream.channel.eventLoop(), notice, delayMillis, MILLISECONDS);
     }
 
     private void pollSockets(IntSupplier socketCount, int remainingCount) {

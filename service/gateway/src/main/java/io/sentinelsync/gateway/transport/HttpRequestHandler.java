@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.protocol.RequestParser;
@@ -97,13 +98,13 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     public void refuseUpload(ServiceException failure) {
         context.metrics().recordFailure(failure);
         if (requestWaitCanceller == null) {
-            channel.close();
+            Futures.ignoreResult(channel.close());
             return;
         }
         uploadLimiter.discardInput();
         FullHttpResponse response = HttpResponses.createError(failure);
         HttpUtil.setKeepAlive(response, false);
-        channel.writeAndFlush(response);
+        Futures.ignoreResult(channel.writeAndFlush(response));
         // Removal frees the buffered body. The wait for this request continues, and closes the socket if the client
         // does not.
         channel.pipeline().remove(BodyAggregator.class);
@@ -113,7 +114,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     protected void channelRead0(ChannelHandlerContext handlerContext, FullHttpRequest request) {
         if (requestWaitCanceller == null) {
             // No SDK pipelines requests. HTTP lets a server close instead, after which the client retries.
-            channel.close();
+            Futures.ignoreResult(channel.close());
             return;
         }
         cancelRequestWait();
@@ -232,8 +233,10 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
                 closed -> answer.completeExceptionally(GatewayError.CHECKPOINT_REQUEST_TIMEOUT.createException(
                         "The client closed its connection before the answer."));
         channel.closeFuture().addListener(abandonment);
-        answer.whenCompleteAsync(
-                (checkpointId, failure) -> channel.closeFuture().removeListener(abandonment), channel.eventLoop());
+        Futures.onCompletion(
+                answer,
+                (checkpointId, failure) -> channel.closeFuture().removeListener(abandonment),
+                channel.eventLoop());
         continueOnLoop(request, answer, checkpointId -> {
             context.metrics().recordConfirmation(arrivedAtNanos);
             sendJson(request, Map.of("data", Map.of(field, checkpointId.toString())));
@@ -241,13 +244,13 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     }
 
     private <T> void continueOnLoop(HttpRequest request, CompletableFuture<T> future, Consumer<T> action) {
-        future.thenAcceptAsync(action, channel.eventLoop())
+        Futures.logFailure(future.thenAcceptAsync(action, channel.eventLoop())
                 .exceptionallyAsync(
                         failure -> {
                             sendError(request, ServiceException.from(failure));
                             return null;
                         },
-                        channel.eventLoop());
+                        channel.eventLoop()));
     }
 
     private void sendJson(HttpMessage request, Object body) {

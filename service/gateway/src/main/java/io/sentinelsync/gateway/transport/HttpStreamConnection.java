@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.protocol.BodyEncoder;
@@ -60,7 +61,7 @@ final class HttpStreamConnection extends StreamConnection {
             response.headers().set(HttpHeaderNames.CONTENT_ENCODING, compression.getToken());
         }
         HttpUtil.setTransferEncodingChunked(response, isChunked);
-        channel.writeAndFlush(response);
+        Futures.ignoreResult(channel.writeAndFlush(response));
         // The codec's buffers would be most of an idle connection's memory.
         HttpRequestHandler.removeHttpHandlers(channel.pipeline());
     }
@@ -87,7 +88,7 @@ final class HttpStreamConnection extends StreamConnection {
     ChannelFuture writeResponseEnd() {
         Bytes trailer = bodyEncoder.finishBody();
         if (trailer.length() > 0) {
-            writeEncoded(List.of(trailer), trailer.length());
+            Futures.ignoreResult(writeEncoded(List.of(trailer), trailer.length()));
         }
         return writeEncoded(List.of(), 0);
     }

@@ -19,6 +19,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.protocol.RSocketFrame;
@@ -77,7 +79,8 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
             RequestQueue connectQueue) {
         int maxBytes = context.limits().maxRequestBytes();
         try {
-            new WebSocketServerHandshaker13(request.uri(), null, false, maxBytes).handshake(channel, request);
+            Futures.ignoreResult(
+                    new WebSocketServerHandshaker13(request.uri(), null, false, maxBytes).handshake(channel, request));
         } catch (WebSocketHandshakeException e) {
             throw GatewayError.INVALID_REQUEST.createException(
                     "Expected POST or a WebSocket upgrade: " + e.getMessage());
@@ -106,9 +109,13 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     @Override
     public void refuseUpload(ServiceException failure) {
         recordFailure(failure);
-        channel.writeAndFlush(createMessage(channel, RSocketFrame.createError(0, failure)));
+        Futures.ignoreResult(channel.writeAndFlush(createMessage(channel, RSocketFrame.createError(0, failure))));
         // The aggregator keeps its fragments until the socket closes. The delay lets the client read the error first.
-        channel.eventLoop().schedule(() -> channel.close(), REFUSAL_CLOSE_DELAY_MILLIS, MILLISECONDS);
+        PeriodicTasks.scheduleOnce(
+                channel.eventLoop(),
+                () -> Futures.ignoreResult(channel.close()),
+                REFUSAL_CLOSE_DELAY_MILLIS,
+                MILLISECONDS);
     }
 
     @Override
@@ -132,7 +139,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
         } else if (deferredFrames.size() < MAX_DEFERRED_FRAMES) {
             deferredFrames.add(frame);
         } else {
-            channel.close();
+            Futures.ignoreResult(channel.close());
         }
     }
 
@@ -165,7 +172,8 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
         authentication = connectQueue
                 .awaitStart(setup.payload().metadata().length())
                 .thenCompose(ignored -> context.authenticateCaller(ruleSet, token, false));
-        authentication.whenCompleteAsync(
+        Futures.onCompletion(
+                authentication,
                 (authenticated, failure) -> {
                     if (failure != null) {
                         failConnection(0, ServiceException.from(failure));
@@ -192,14 +200,15 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
         stream = opened;
         opened.addCredit(demand.credit());
         Bytes data = demand.payload().data();
-        context.parseStreamRequest(authenticated, data.length(), () -> parsePayload(data, hasBsonData))
+        Futures.logFailure(context.parseStreamRequest(
+                        authenticated, data.length(), () -> parsePayload(data, hasBsonData))
                 .thenAcceptAsync(request -> opened.openSession(authenticated, request), channel.eventLoop())
                 .exceptionallyAsync(
                         failure -> {
                             failConnection(streamId, ServiceException.from(failure));
                             return null;
                         },
-                        channel.eventLoop());
+                        channel.eventLoop()));
     }
 
     private JsonNode parseMetadata(Bytes metadata) {
@@ -260,7 +269,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     }
 
     private void sendAndClose(WebSocketFrame message) {
-        channel.writeAndFlush(message);
-        channel.close();
+        Futures.ignoreResult(channel.writeAndFlush(message));
+        Futures.ignoreResult(channel.close());
     }
 }

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.protocol.Compression;
@@ -74,16 +75,16 @@ final class RSocketStreamConnection extends StreamConnection {
             PendingWrite write = pendingWrites.element();
             Bytes line = write.lines().next();
             while (line.length() > RSocketFrame.MAX_BODY_BYTES) {
-                channel.write(createPayload(
+                Futures.ignoreResult(channel.write(createPayload(
                         RSocketFrame.FLAG_NEXT | RSocketFrame.FLAG_FOLLOWS,
-                        line.slice(0, RSocketFrame.MAX_BODY_BYTES)));
+                        line.slice(0, RSocketFrame.MAX_BODY_BYTES))));
                 line = line.slice(RSocketFrame.MAX_BODY_BYTES, line.length() - RSocketFrame.MAX_BODY_BYTES);
             }
-            channel.write(
+            Futures.ignoreResult(channel.write(
                     createPayload(RSocketFrame.FLAG_NEXT, line),
                     write.lines().hasNext()
                             ? channel.newPromise()
-                            : pendingWrites.remove().promise());
+                            : pendingWrites.remove().promise()));
         }
         channel.flush();
     }

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.CodecException;
 import io.netty.handler.ssl.SslContext;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.rpc.TlsFiles;
 import java.io.IOException;
@@ -39,7 +40,7 @@ public final class SocketInitializer {
                     .recordFailure(
                             GatewayError.LIMIT_EXCEEDED.createException(
                                     "Closed a new socket at the socket limit. Remedy: raise the file descriptor limit or maxConnections, or add gateways."));
-            channel.close();
+            Futures.ignoreResult(channel.close());
             return;
         }
         if (sslContext != null) {
@@ -60,7 +61,7 @@ public final class SocketInitializer {
             if (!(cause instanceof IOException || cause instanceof CodecException)) {
                 LOG.error("{}: Closing a tablet's connection.", CoreError.INTERNAL_ERROR, cause);
             }
-            handlerContext.close();
+            Futures.ignoreResult(handlerContext.close());
         }
     }
 }

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
@@ -72,7 +74,8 @@ abstract class StreamConnection implements SessionOutput {
     private final AtomicInteger unsentBytes = new AtomicInteger();
     private volatile long progressAtNanos = System.nanoTime();
     private volatile String closeCause = "The client or the network closed the connection.";
-    /** Guarded by this object's monitor. */
+
+    @GuardedBy("this")
     private @Nullable Batch queuedBatch;
 
     private @Nullable Session session;
@@ -114,7 +117,8 @@ abstract class StreamConnection implements SessionOutput {
         channel.closeFuture().addListener(ignored -> {
             context.connections().removeStream(this);
             cancelTimer();
-            opened.close().thenAccept(last -> context.userHistory().recordConnection(userId, last, closeCause));
+            Futures.logFailure(opened.close()
+                    .thenAccept(last -> context.userHistory().recordConnection(userId, last, closeCause)));
         });
     }
 
@@ -209,7 +213,8 @@ abstract class StreamConnection implements SessionOutput {
         }
         isEncoding = true;
         var encoded = CompletableFuture.supplyAsync(() -> encodeLines(batch.lines, true), context.encodingExecutor());
-        encoded.whenCompleteAsync(
+        Futures.onCompletion(
+                encoded,
                 (parts, failure) -> {
                     isEncoding = false;
                     writeBatch(batch, encoded::join);
@@ -250,7 +255,7 @@ abstract class StreamConnection implements SessionOutput {
             writeEncoded(parts, byteCount).addListener(write -> {
                 releaseBytes(estimatedSize);
                 if (!write.isSuccess()) {
-                    channel.close();
+                    Futures.ignoreResult(channel.close());
                 } else if (isLast) {
                     writeResponseEnd().addListener(ChannelFutureListener.CLOSE);
                 }
@@ -308,7 +313,7 @@ abstract class StreamConnection implements SessionOutput {
         } else {
             isExpired = true;
             closeCause = "The token expired.";
-            requireNonNull(session).close();
+            Futures.logFailure(requireNonNull(session).close());
             scheduleClose();
         }
     }
@@ -324,6 +329,7 @@ abstract class StreamConnection implements SessionOutput {
     }
 
     final void scheduleClose(long delayMillis) {
-        channel.eventLoop().schedule(() -> channel.close(), delayMillis, MILLISECONDS);
+        PeriodicTasks.scheduleOnce(
+                channel.eventLoop(), () -> Futures.ignoreResult(channel.close()), delayMillis, MILLISECONDS);
     }
 }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +113,8 @@ final class UploadLimiter extends ChannelInboundHandlerAdapter {
     private void awaitVerification(CompletableFuture<Caller> started) {
         verification = started;
         channel.config().setAutoRead(false);
-        started.whenCompleteAsync(
+        Futures.onCompletion(
+                started,
                 (caller, failure) -> {
                     if (verification != started) {
                         // The request was completed, or the socket closed, in the meantime.

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -181,7 +182,8 @@ public final class CursorRouter {
     public void reportPosition(@Nullable SentinelId committed) {
         var position = new StreamPosition(streamId, committed == null ? Long.MAX_VALUE : committed.counter());
         for (NodeId node : environment.listSpools()) {
-            environment.callNode(node, SpoolMethods.REPORT_POSITION, position, SpoolMethods.TIMEOUT);
+            Futures.ignoreResult(
+                    environment.callNode(node, SpoolMethods.REPORT_POSITION, position, SpoolMethods.TIMEOUT));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.ingest.protocol;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.sentinel.SentinelId;
 import java.util.Optional;
@@ -12,12 +13,13 @@ final class HeadFinder {
     /** Completes with the first head that a spool returns, or with none once all have answered or failed. */
     static CompletableFuture<Optional<SentinelId>> findHead(IngestEnvironment environment, HeadRequest request) {
         var result = new CompletableFuture<Optional<SentinelId>>();
-        CompletableFuture.allOf(environment.listSpools().stream()
+        Futures.onCompletion(
+                CompletableFuture.allOf(environment.listSpools().stream()
                         .map(node -> environment
                                 .callNode(node, SpoolMethods.AWAIT_HEAD, request, SpoolMethods.SHORT_TIMEOUT)
                                 .thenAccept(head -> head.ifPresent(unused -> result.complete(head))))
-                        .toArray(CompletableFuture<?>[]::new))
-                .whenComplete((unused, failure) -> result.complete(Optional.empty()));
+                        .toArray(CompletableFuture<?>[]::new)),
+                (unused, failure) -> result.complete(Optional.empty()));
         return result;
     }
 }

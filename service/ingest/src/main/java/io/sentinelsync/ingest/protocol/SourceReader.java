@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.spool.EventCodec;
@@ -172,9 +173,9 @@ public final class SourceReader {
     private synchronized void openCursor(long cursorId) {
         liveness.recordReopen();
         // The lookup in the spool can fail like the call of the source.
-        completedFuture(coverage)
-                .thenCompose(selected -> source.openCursor(selected, startRecorder()))
-                .whenComplete((opened, failure) -> {
+        Futures.onCompletion(
+                completedFuture(coverage).thenCompose(selected -> source.openCursor(selected, startRecorder())),
+                (opened, failure) -> {
                     if (failure == null) {
                         startFetching(cursorId, opened);
                     } else {

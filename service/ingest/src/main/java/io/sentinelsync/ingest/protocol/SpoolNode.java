@@ -10,6 +10,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -376,9 +377,9 @@ public final class SpoolNode implements AutoCloseable {
     private void repeatAsyncTask(long delayNanos, Supplier<CompletableFuture<?>> task) {
         environment.scheduleTask(delayNanos, () -> {
             if (!isClosed) {
-                CompletableFuture.supplyAsync(task, environment.getExecutor())
-                        .thenCompose(result -> result)
-                        .whenComplete((unused, failure) -> {
+                Futures.onCompletion(
+                        Futures.composeAsync(() -> task.get().thenApply(unused -> true), environment.getExecutor()),
+                        (unused, failure) -> {
                             if (failure != null) {
                                 reportFailure(ServiceException.unwrapFailure(failure));
                             }

@@ -6,6 +6,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.SpoolMethods.PeerState;
@@ -46,9 +47,9 @@ final class SpoolPeers {
 
     void sendHeartbeat(NodeId peer) {
         if (!peer.equals(nodeId) && pendingHeartbeats.add(peer)) {
-            environment
-                    .callNode(peer, SpoolMethods.GET_STATE, true, Duration.ofNanos(TIMEOUT_NANOS))
-                    .whenComplete((state, failure) -> {
+            Futures.onCompletion(
+                    environment.callNode(peer, SpoolMethods.GET_STATE, true, Duration.ofNanos(TIMEOUT_NANOS)),
+                    (state, failure) -> {
                         // One late reply does not make a peer dead, because a stand-in's cursor slows a slow source
                         // further.
                         if (failure == null) {

@@ -3,12 +3,14 @@ package io.sentinelsync.replicator.leader;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -73,13 +75,23 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     private final TraceLog trace;
 
     /** The requests that were fetched since the last entry that answered any, for the trace only. */
+    @GuardedBy("this")
     private final Queue<ObservedRequest> fetchedRequests = EvictingQueue.create(1024);
 
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+    @GuardedBy("this")
     private @Nullable ChangeFetcher fetcher;
+
+    @GuardedBy("this")
     private long lastFetchNanos;
+
+    @GuardedBy("this")
     private long timerCount;
+
+    @GuardedBy("this")
     private boolean hasLoggedFailure;
+
     private volatile StreamHealth health = StreamHealth.INITIAL;
 
     /** Must be called on {@code executor}, which has one thread; the leader starts with its next task. */
@@ -125,7 +137,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
                 0,
                 StreamProtocol.TIMER_PERIOD.toNanos(),
                 NANOSECONDS);
-        termination.whenComplete((unused, failure) -> timer.cancel(false));
+        Futures.onCompletion(termination, (unused, failure) -> timer.cancel(false));
     }
 
     /** Completes when the leader has stopped: normally after {@link #close} or a change of rules, otherwise with the failure. */
@@ -167,7 +179,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
-    public void openCursor(long cursorId, @Nullable ResumePoint start) {
+    public synchronized void openCursor(long cursorId, @Nullable ResumePoint start) {
         fetcher = new ChangeFetcher(cursorId, start, router, source, context.resources(), this);
         reportOutcome(
                 CompletableFuture.runAsync(fetcher, context.resources().getBlockingPool()),
@@ -220,7 +232,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
-    public void appendEntry(Bytes entry, boolean answersRequests) {
+    public synchronized void appendEntry(Bytes entry, boolean answersRequests) {
         long appendedAtNanos = System.nanoTime();
         CompletableFuture<Bytes> result = log.append(entry);
         if (answersRequests) {
@@ -228,14 +240,15 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
                     trace.recordEvent(TracePoint.APPENDED, request.nonce(), request.checkpointId(), appendedAtNanos));
             fetchedRequests.clear();
             evaluationTimer.record(appendedAtNanos - lastFetchNanos, NANOSECONDS);
-            result.thenRun(() -> raftTimer.record(System.nanoTime() - appendedAtNanos, NANOSECONDS));
+            Futures.onSuccess(result, unused -> raftTimer.record(System.nanoTime() - appendedAtNanos, NANOSECONDS));
         }
         reportOutcome(result, this::handleAppendResult, (failure, nowNanos) -> stopLeader(failure));
     }
 
     @Override
     public void scheduleTimer(long deadlineNanos) {
-        executor.schedule(() -> callProtocol(StreamProtocol::onTimer), deadlineNanos - System.nanoTime(), NANOSECONDS);
+        PeriodicTasks.scheduleOnce(
+                executor, () -> callProtocol(StreamProtocol::onTimer), deadlineNanos - System.nanoTime(), NANOSECONDS);
     }
 
     @Override
@@ -289,6 +302,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         }
     }
 
+    @GuardedBy("this")
     private void recordDeliveries(SentinelDocument bump, long fetchedAtNanos) {
         for (Stamp.Barrier barrier : bump.barriers()) {
             if (barrier.streamId().equals(streamId)) {
@@ -330,7 +344,8 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     @Override
     protected <T> void reportOutcome(
             CompletableFuture<T> future, ObjLongConsumer<T> onSuccess, ObjLongConsumer<Throwable> onFailure) {
-        future.whenCompleteAsync(
+        Futures.onCompletion(
+                future,
                 (value, failure) -> callProtocol((unused, nowNanos) -> {
                     if (failure == null) {
                         onSuccess.accept(value, nowNanos);
@@ -345,7 +360,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     /** Status shows the message of a failure that lasts; one without a code also needs its stack trace, once. */
-    private void logUnexpectedFailure(Throwable failure) {
+    private synchronized void logUnexpectedFailure(Throwable failure) {
         if (!hasLoggedFailure && !(ServiceException.unwrapFailure(failure) instanceof ServiceException)) {
             hasLoggedFailure = true;
             LOG.error(

@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.log;
 
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Buckets;
@@ -41,8 +42,10 @@ public final class LogRetention {
     private final long maxLogBytes;
 
     /** The total size of the entries through each sampled index. It reaches back at least twice the cap. */
+    @GuardedBy("this")
     private final NavigableMap<Long, Long> offsets = new TreeMap<>(Map.of(0L, 0L));
 
+    @GuardedBy("this")
     private long totalBytes;
 
     /** {@code stored} is the value of an earlier {@link #toIndexChange}, or null for an empty log. */
@@ -117,7 +120,7 @@ public final class LogRetention {
         return Longs.constrainToRange(shareBytes, maxLogBytes / SAMPLES_PER_CAP * MIN_SAMPLES_PER_LIMIT, maxLogBytes);
     }
 
-    private long estimateBytesAfter(long index) {
+    private synchronized long estimateBytesAfter(long index) {
         Map.Entry<Long, Long> sample = offsets.floorEntry(index);
         return totalBytes - (sample == null ? 0 : sample.getValue());
     }

@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -80,7 +81,7 @@ public final class ScanClient {
     }
 
     public void releaseChunk(ChunkDigest digest) {
-        readRows(digest, new BitSet(), true);
+        Futures.ignoreResult(readRows(digest, new BitSet(), true));
     }
 
     public synchronized void avoidWorker(NodeId worker) {

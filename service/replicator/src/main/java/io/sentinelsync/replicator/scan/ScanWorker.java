@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
@@ -222,15 +223,14 @@ public final class ScanWorker {
                 nowNanos);
         long readId = ++lastReadId;
         // The source does not report what a filter skips, so a rate limit could not count it.
-        source.readChunk(
+        Futures.onCompletion(
+                source.readChunk(
                         members.stream().map(member -> member.streamId).toList(),
                         read.range(),
                         permit.documentCount(),
-                        limits.clusterBytesPerSecond() == 0 && nowNanos - newStreamNanos >= FILTER_DELAY_NANOS)
-                .whenCompleteAsync(
-                        (chunk, failure) ->
-                                evaluateChunk(read, readId, permit, failure == null ? chunk : null, failure),
-                        environment.getExecutor());
+                        limits.clusterBytesPerSecond() == 0 && nowNanos - newStreamNanos >= FILTER_DELAY_NANOS),
+                (chunk, failure) -> evaluateChunk(read, readId, permit, failure == null ? chunk : null, failure),
+                environment.getExecutor());
     }
 
     /** Evaluates the members' rules in parallel. One stream's failure does not affect the others. */
@@ -256,8 +256,9 @@ public final class ScanWorker {
                         }
                     }));
         }
-        CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((unused, failure) -> finishRead(read, permit, chunk, rowBytes.get(), replyNanos));
+        Futures.onCompletion(
+                CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new)),
+                (unused, failure) -> finishRead(read, permit, chunk, rowBytes.get(), replyNanos));
     }
 
     private synchronized ChunkDigest holdRows(Participant member, ChunkDigest digest, EncodedChunk rows) {

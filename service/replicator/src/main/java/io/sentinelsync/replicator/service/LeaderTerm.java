@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
@@ -130,9 +131,9 @@ final class LeaderTerm implements AutoCloseable {
             throw StatusReporter.createNoLeaderError(stream.id());
         }
         var result = new CompletableFuture<Boolean>();
-        current.getTermination()
-                .whenComplete((unused, cause) ->
-                        result.completeExceptionally(StatusReporter.createNoLeaderError(stream.id())));
+        Futures.onCompletion(
+                current.getTermination(),
+                (unused, cause) -> result.completeExceptionally(StatusReporter.createNoLeaderError(stream.id())));
         current.callProtocol((protocol, nowNanos) -> {
             if (protocol.isRetired()) {
                 result.completeExceptionally(
@@ -194,14 +195,14 @@ final class LeaderTerm implements AutoCloseable {
         StreamLeader started = member.createLeader(log);
         leader = started;
         // Confirmations wait during a change of rules, so the next leader starts without waiting for the period.
-        started.getTermination()
-                .thenRunAsync(
-                        () -> {
-                            if (started.equals(leader)) {
-                                superviseLeader();
-                            }
-                        },
-                        executor);
+        Futures.onSuccess(
+                started.getTermination(),
+                unused -> {
+                    if (started.equals(leader)) {
+                        superviseLeader();
+                    }
+                },
+                executor);
         return started;
     }
 

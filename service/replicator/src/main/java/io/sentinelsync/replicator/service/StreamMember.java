@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
@@ -80,8 +81,8 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
             throw e;
         }
         // A follower compiles the rules now so that a takeover does not wait for it. A leader reports any failure.
-        member.executor.submit(() ->
-                stream.compileRules(stream.getLatestRules(), context.settings().database()));
+        Futures.ignoreResult(member.executor.submit(() ->
+                stream.compileRules(stream.getLatestRules(), context.settings().database())));
         member.executor.execute(member::startTermIfLeader);
         return member;
     }

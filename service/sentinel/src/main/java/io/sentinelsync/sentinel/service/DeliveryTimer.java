@@ -3,7 +3,9 @@ package io.sentinelsync.sentinel.service;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.Timer;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.sentinel.Stamp;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -21,7 +23,11 @@ final class DeliveryTimer {
     private record Sample(long sentAtNanos, CompletableFuture<Duration> writerTime) {}
 
     private final Timer timer;
+
+    @GuardedBy("this")
     private final Map<Stamp, Sample> samples = new LinkedHashMap<>();
+
+    @GuardedBy("this")
     private long lastSampleNanos;
 
     DeliveryTimer(Timer timer) {
@@ -44,8 +50,9 @@ final class DeliveryTimer {
         if (sample != null) {
             long roundTripNanos = fetchedAtNanos - sample.sentAtNanos();
             // The event can precede the write's acknowledgement.
-            sample.writerTime()
-                    .thenAccept(time -> timer.record(Math.max(0, roundTripNanos - time.toNanos()), NANOSECONDS));
+            Futures.onSuccess(
+                    sample.writerTime(),
+                    time -> timer.record(Math.max(0, roundTripNanos - time.toNanos()), NANOSECONDS));
         }
     }
 }

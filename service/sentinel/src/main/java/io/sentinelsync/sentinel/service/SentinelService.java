@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel.service;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
@@ -14,6 +15,7 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
@@ -65,7 +67,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     private final SentinelWriter standby;
     private final DeliveryTimer deliveryTimer;
 
-    /** Guarded by its own monitor, which is never held during a call. */
+    /** Its monitor is never held during a call. */
+    @GuardedBy("router")
     private final WriterRouter router;
 
     private final Metadata.Subscription subscription;
@@ -278,7 +281,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         Submission submission = applyToRouter(state -> state.addStamp(stamp, nowNanos));
         CompletableFuture<Duration> acknowledgement = sendSubmission(submission);
         deliveryTimer.recordSubmission(stamp, nowNanos, acknowledgement);
-        acknowledgement.thenRun(() -> {
+        Futures.onSuccess(acknowledgement, unused -> {
             synchronized (router) {
                 router.recordLatency(System.nanoTime() - nowNanos);
             }
@@ -298,12 +301,14 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     private void scheduleStandby(Stamp stamp) {
         Runnable submitIfOverdue = () -> applyToRouter(state -> state.selectStandby(stamp))
-                .ifPresent(overdue -> cluster.callNodeOrSelf(
-                        overdue.writer(), SentinelMethods.SUBMIT_OVERDUE, overdue.stamps(), SUBMIT_TIMEOUT));
+                .ifPresent(overdue -> Futures.ignoreResult(cluster.callNodeOrSelf(
+                        overdue.writer(), SentinelMethods.SUBMIT_OVERDUE, overdue.stamps(), SUBMIT_TIMEOUT)));
         try {
-            cluster.rpc()
-                    .getEventLoops()
-                    .schedule(submitIfOverdue, applyToRouter(WriterRouter::getOverdueNanos), NANOSECONDS);
+            PeriodicTasks.scheduleOnce(
+                    cluster.rpc().getEventLoops(),
+                    submitIfOverdue,
+                    applyToRouter(WriterRouter::getOverdueNanos),
+                    NANOSECONDS);
         } catch (RejectedExecutionException e) {
             // The node is stopping.
         }
@@ -322,7 +327,12 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                 .sorted(writerOrder)
                 .map(NodeRecord::id)
                 .toList();
-        applyToRouter(state -> state.setCandidates(nodes)).ifPresent(this::sendSubmission);
+        applyToRouter(state -> state.setCandidates(nodes)).ifPresent(this::resendSubmission);
+    }
+
+    private void resendSubmission(Submission submission) {
+        // A failure selects the next writer, and nobody waits for the acknowledgement.
+        Futures.ignoreResult(sendSubmission(submission));
     }
 
     private CompletableFuture<Duration> sendSubmission(Submission submission) {
@@ -334,17 +344,18 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                         }
                     } else {
                         applyToRouter(state -> state.suspectNode(submission.writer()))
-                                .ifPresent(this::sendSubmission);
+                                .ifPresent(this::resendSubmission);
                     }
                 });
     }
 
     private void sendHeartbeats() {
         for (NodeId node : applyToRouter(state -> state.startHeartbeats(System.nanoTime()))) {
-            cluster.callNodeOrSelf(node, SentinelMethods.HEARTBEAT, true, settings.heartbeatTimeout())
+            Futures.logFailure(cluster.callNodeOrSelf(
+                            node, SentinelMethods.HEARTBEAT, true, settings.heartbeatTimeout())
                     .exceptionally(failure -> false)
                     .thenAccept(isHealthy -> applyToRouter(state -> state.completeHeartbeat(node, isHealthy))
-                            .ifPresent(this::sendSubmission));
+                            .ifPresent(this::resendSubmission)));
         }
     }
 

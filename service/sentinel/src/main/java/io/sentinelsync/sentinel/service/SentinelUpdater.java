@@ -5,6 +5,7 @@ import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ClockCounter;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -103,7 +104,7 @@ final class SentinelUpdater {
                 || !epochsBeingReplaced.add(epoch)) {
             return;
         }
-        replaceEpoch(latest -> latest.applyDamage(epoch), reason).whenComplete((result, failure) -> {
+        Futures.onCompletion(replaceEpoch(latest -> latest.applyDamage(epoch), reason), (result, failure) -> {
             epochsBeingReplaced.remove(epoch);
             if (failure != null) {
                 LOG.warn(

@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel.service;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -50,10 +51,13 @@ final class SentinelWriter implements AutoCloseable {
     private final RateLimitedLogger failureLogger = new RateLimitedLogger(SentinelWriter.class);
     private final Thread thread = new Thread(this::runLoop, "sentinel-writer");
 
-    // The lock guards the scheduler and the waiters.
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition stampAdded = lock.newCondition();
+
+    @GuardedBy("lock")
     private final BumpScheduler scheduler;
+
+    @GuardedBy("lock")
     private final Queue<Waiter> waiters = new ArrayDeque<>();
 
     private final AtomicInteger consecutiveFailures = new AtomicInteger();

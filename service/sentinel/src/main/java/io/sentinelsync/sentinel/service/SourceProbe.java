@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelClient;
@@ -91,7 +92,7 @@ final class SourceProbe implements AutoCloseable {
             reportMismatch();
             interval = guard.isVerified() ? VERIFIED_INTERVAL : REFUSED_INTERVAL;
         }
-        executor.schedule(this::runProbe, interval.toMillis(), MILLISECONDS);
+        PeriodicTasks.scheduleOnce(executor, this::runProbe, interval.toMillis(), MILLISECONDS);
     }
 
     private void completeStartupIfDecided() {

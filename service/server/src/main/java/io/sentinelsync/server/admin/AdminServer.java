@@ -68,7 +68,7 @@ public final class AdminServer implements AutoCloseable {
                 idleSockets.removeSocket(channel);
             });
             if (++connectionCount > MAX_CONNECTIONS && !idleSockets.closeOldest()) {
-                channel.close();
+                Futures.ignoreResult(channel.close());
                 return;
             }
             markIdle(channel);
@@ -87,7 +87,7 @@ public final class AdminServer implements AutoCloseable {
     @Override
     public void close() {
         workers.shutdownNow();
-        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        Futures.ignoreResult(eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS));
     }
 
     /** Makes {@code channel} the last one to be closed for a new socket. Runs on the event loop. */
@@ -149,7 +149,7 @@ public final class AdminServer implements AutoCloseable {
                 if (!context.channel().isWritable()) {
                     // The client sends requests without reading the responses.
                     isRefused = true;
-                    context.close();
+                    Futures.ignoreResult(context.close());
                 } else if (isRefused) {
                     Futures.ignoreResult(context.channel()
                             .writeAndFlush(encodeResponse(Response.fromFailure(access.createRefusal()))));

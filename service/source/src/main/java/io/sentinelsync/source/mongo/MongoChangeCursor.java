@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.mongodb.MongoCommandException;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
@@ -31,6 +32,7 @@ final class MongoChangeCursor implements ChangeCursor {
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** A failed getMore may have consumed a batch, so every later fetch repeats the failure instead of skipping it. */
+    @GuardedBy("this")
     private @Nullable SourceException failure;
 
     MongoChangeCursor(
@@ -105,6 +107,7 @@ final class MongoChangeCursor implements ChangeCursor {
         return reader.readBatch(targetBytes);
     }
 
+    @GuardedBy("this")
     private List<ChangeEvent> parseBatch(List<Bytes> rawEvents) {
         List<ChangeEvent> events = new ArrayList<>(rawEvents.size());
         for (Bytes rawEvent : rawEvents) {

@@ -2,6 +2,7 @@ package io.sentinelsync.source.mongo;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
@@ -41,7 +42,9 @@ final class SourceClients implements AutoCloseable {
     private final ServerHealth health = new ServerHealth();
     private final PinningServerSelector selector = new PinningServerSelector(health);
 
+    @GuardedBy("this")
     private final Map<Duration, MongoClient> readClients = new HashMap<>();
+
     private volatile @Nullable MongoClientSettings driverSettings;
     private volatile @Nullable MongoClient writeClient;
     private volatile SourceException lookupFailure = DriverErrors.createClosedError(null);

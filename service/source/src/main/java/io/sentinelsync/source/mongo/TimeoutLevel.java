@@ -1,6 +1,7 @@
 package io.sentinelsync.source.mongo;
 
 import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Backoff;
 import java.time.Duration;
 import java.util.Collections;
@@ -16,10 +17,20 @@ final class TimeoutLevel {
 
     private final Duration baseTimeout;
     private final Backoff backoff;
+
+    @GuardedBy("this")
     private Duration timeout;
+
+    @GuardedBy("this")
     private boolean hasTimedOut;
+
+    @GuardedBy("this")
     private long resetAtNanos;
+
+    @GuardedBy("this")
     private long sentinelHash;
+
+    @GuardedBy("this")
     private long sentinelHashAtTimeout;
 
     TimeoutLevel(Duration baseTimeout, int minLevel) {

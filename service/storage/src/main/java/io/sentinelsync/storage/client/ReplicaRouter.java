@@ -2,11 +2,14 @@ package io.sentinelsync.storage.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.storage.ReadPoint;
@@ -102,9 +105,12 @@ public final class ReplicaRouter {
         private final Duration hedgeDelay;
 
         /** One element per request in flight. A node is not asked again for an item before it has answered. */
+        @GuardedBy("this")
         private final List<NodeId> pendingNodes = new ArrayList<>();
 
+        @GuardedBy("this")
         private int unansweredCount;
+
         private volatile String lastFailure = "no replica has the partition or has answered";
 
         Read(
@@ -120,7 +126,7 @@ public final class ReplicaRouter {
                     .toList();
             unansweredCount = items.size();
             Future<?> timer = scheduleTask(READ_TIMEOUT, this::failRead);
-            result.whenComplete((answers, failure) -> timer.cancel(false));
+            Futures.onCompletion(result, (answers, failure) -> timer.cancel(false));
         }
 
         void dispatchItems(List<Item<T, R>> candidates, int maxBytes) {
@@ -151,7 +157,7 @@ public final class ReplicaRouter {
             int groupBytes = maxBytes / Math.max(1, groups.size() + (exhausted.isEmpty() ? 0 : 1));
             groups.forEach((nodeId, group) -> callNode(metadata, nodeId, group, groupBytes));
             if (!exhausted.isEmpty()) {
-                scheduleTask(RETRY_DELAY, () -> dispatchItems(exhausted, groupBytes));
+                Futures.ignoreResult(scheduleTask(RETRY_DELAY, () -> dispatchItems(exhausted, groupBytes)));
             }
         }
 
@@ -185,8 +191,9 @@ public final class ReplicaRouter {
             Future<?> hedgeTimer = scheduleTask(hedgeDelay, followUp);
             var request = new ReadRequest<>(
                     point, group.stream().map(item -> item.query).toList(), maxBytes);
-            NodeCalls.callNode(cluster.rpc(), metadata, nodeId, method, request, CALL_TIMEOUT)
-                    .whenComplete((answers, failure) -> {
+            Futures.onCompletion(
+                    NodeCalls.callNode(cluster.rpc(), metadata, nodeId, method, request, CALL_TIMEOUT),
+                    (answers, failure) -> {
                         hedgeTimer.cancel(false);
                         synchronized (this) {
                             pendingNodes.remove(nodeId);
@@ -233,7 +240,8 @@ public final class ReplicaRouter {
 
         private Future<?> scheduleTask(Duration delay, Runnable task) {
             try {
-                return cluster.rpc().getEventLoops().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+                return PeriodicTasks.scheduleOnce(
+                        cluster.rpc().getEventLoops(), task, delay.toNanos(), TimeUnit.NANOSECONDS);
             } catch (RejectedExecutionException e) {
                 result.completeExceptionally(
                         new ServiceException(StorageError.STORAGE_UNAVAILABLE, "This node is stopping.", e));

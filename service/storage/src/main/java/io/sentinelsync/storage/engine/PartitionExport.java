@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.engine;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
@@ -32,16 +33,22 @@ public final class PartitionExport implements AutoCloseable {
     private final PayloadReader payloads;
     private final StreamHead head;
     private final BitSet partitions;
+
+    @GuardedBy("this")
     private final Deque<KeyRange> remainingRanges = new ArrayDeque<>();
 
     /** The entries of the last exported segment or head whose payloads remain to be exported. */
+    @GuardedBy("this")
     private final Deque<PackedEntry> remainingEntries = new ArrayDeque<>();
 
     /** The shared rows that the receiver has. A row that is forgotten here is sent again. */
+    @GuardedBy("this")
     private final Set<Bytes> exportedRowIds = new HashSet<>();
 
     private final EngineLimits limits;
     private final boolean sharesRows;
+
+    @GuardedBy("this")
     private boolean closed;
 
     PartitionExport(
@@ -57,9 +64,11 @@ public final class PartitionExport implements AutoCloseable {
         this.head = head;
         this.partitions = partitions;
         payloads = new PayloadReader(snapshot, state);
-        partitions.stream()
-                .forEach(partition -> Families.PARTITIONED.forEach(family -> remainingRanges.add(
-                        new KeyRange(family, partition, Bytes.wrap(BucketKeys.getPartitionKey(partition))))));
+        for (int partition : partitions.stream().toArray()) {
+            for (RocksFamily family : Families.PARTITIONED) {
+                remainingRanges.add(new KeyRange(family, partition, Bytes.wrap(BucketKeys.getPartitionKey(partition))));
+            }
+        }
     }
 
     /** Returns the head at which the snapshot was taken. */
@@ -110,7 +119,7 @@ public final class PartitionExport implements AutoCloseable {
     }
 
     /** Returns whether {@code chunk} has remaining capacity. */
-    private boolean writePackedPayloads(BinaryWriter chunk, int maxBytes) {
+    private synchronized boolean writePackedPayloads(BinaryWriter chunk, int maxBytes) {
         while (chunk.size() <= maxBytes && !remainingEntries.isEmpty()) {
             PackedEntry packed = remainingEntries.remove();
             Operation put = payloads.readOperation(packed.keys(), packed.entry());
@@ -134,7 +143,8 @@ public final class PartitionExport implements AutoCloseable {
         }
     }
 
-    private void writeSharedPayload(BinaryWriter chunk, byte[] payloadKey, Bytes id, Supplier<byte[]> row) {
+    private synchronized void writeSharedPayload(
+            BinaryWriter chunk, byte[] payloadKey, Bytes id, Supplier<byte[]> row) {
         SharedRows.writeReference(id, payloadKey, (key, value) -> writeRecord(chunk, Families.PAYLOADS, key, value));
         if (exportedRowIds.size() == MAX_REMEMBERED_ROWS) {
             exportedRowIds.clear();
@@ -144,7 +154,7 @@ public final class PartitionExport implements AutoCloseable {
         }
     }
 
-    private void writeRecord(BinaryWriter chunk, RocksFamily family, byte[] key, byte[] value) {
+    private synchronized void writeRecord(BinaryWriter chunk, RocksFamily family, byte[] key, byte[] value) {
         chunk.writeByte(Families.PARTITIONED.indexOf(family))
                 .writeBytes(Bytes.wrap(key))
                 .writeBytes(Bytes.wrap(value));

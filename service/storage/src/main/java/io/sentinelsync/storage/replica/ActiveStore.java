@@ -2,6 +2,7 @@ package io.sentinelsync.storage.replica;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.core.NodeId;
@@ -49,7 +50,9 @@ final class ActiveStore {
     private final BackgroundTask peerCheckTask;
     private boolean canReplayLog;
 
+    @GuardedBy("this")
     private boolean closed;
+
     private volatile Assignment assignment = new Assignment(0, new BitSet(), new BitSet());
 
     private record Assignment(long mapVersion, BitSet owned, BitSet assigned) {}
@@ -215,7 +218,7 @@ final class ActiveStore {
         }
     }
 
-    private void checkOpen() {
+    private synchronized void checkOpen() {
         checkState(!closed, "The store of streamId=%s is closed", streamId);
     }
 

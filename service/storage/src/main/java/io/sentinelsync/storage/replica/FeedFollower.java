@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.replica;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.engine.BucketStore;
@@ -110,7 +111,7 @@ final class FeedFollower {
 
         @Override
         public void onFailure(ServiceException failure) {
-            runIfCurrent(() -> {
+            Futures.logFailure(runIfCurrent(() -> {
                 // A member that is unreachable now can still have the entries, so stored data is kept.
                 if (ServiceException.hasCode(failure, FeedError.FEED_PURGED)
                         && store.getHead().position().index() > 0) {
@@ -120,7 +121,7 @@ final class FeedFollower {
                 } else {
                     onFailure.accept(failure);
                 }
-            });
+            }));
         }
 
         private CompletableFuture<?> runIfCurrent(Runnable task) {

@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.replica;
 
+import io.sentinelsync.core.Futures;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +27,8 @@ final class IndexWaiters {
         if (index <= appliedIndex) {
             created.complete(true);
         }
-        created.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
-                .thenRun(() -> waiters.remove(index, created));
+        Futures.logFailure(created.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRun(() -> waiters.remove(index, created)));
         return created;
     }
 

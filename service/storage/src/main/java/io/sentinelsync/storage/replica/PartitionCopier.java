@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -144,8 +145,9 @@ final class PartitionCopier {
         try {
             var opened = new CompletableFuture<StorageMethods.CopySession>();
             replicaInvoker.accept(() -> opened.complete(openSession(source, request.partitions())));
-            CompletableFuture.runAsync(() -> runSession(source, opened.join()), environment.backgroundExecutor)
-                    .whenComplete((ignored, failure) -> {
+            Futures.onCompletion(
+                    CompletableFuture.runAsync(() -> runSession(source, opened.join()), environment.backgroundExecutor),
+                    (ignored, failure) -> {
                         release.run();
                         if (failure != null) {
                             onFailure.accept(failure);

@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -140,9 +141,9 @@ public final class PartitionController implements AutoCloseable {
         if (PartitionMap.readFrom(metadata).countMovingPartitions() > 0) {
             // The next inspection uses these, when a healthy replica has had time to reach them.
             for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
-                feeds.readLatestHead(stream.id())
-                        .thenAccept(head ->
-                                headIndexes.put(stream.id(), head.position().index()));
+                Futures.onSuccess(
+                        feeds.readLatestHead(stream.id()),
+                        head -> headIndexes.put(stream.id(), head.position().index()));
             }
         }
         CopyInventory inventory = NodeCalls.collectInventory(cluster, metadata).join();

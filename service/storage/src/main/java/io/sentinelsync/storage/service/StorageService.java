@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
@@ -14,6 +15,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.DiskBudget;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
@@ -59,6 +61,8 @@ public final class StorageService implements AutoCloseable {
     private final ExecutorService statisticsExecutor =
             Executors.newSingleThreadExecutor(DaemonThreads.createFactory("storage-statistics-%d"));
     private final Metadata.Subscription subscription;
+
+    @GuardedBy("this")
     private boolean closed;
 
     public static StorageService start(
@@ -154,7 +158,7 @@ public final class StorageService implements AutoCloseable {
                     return true;
                 });
         stoppingReplicas.put(streamId, stopped);
-        stopped.thenRun(() -> stoppingReplicas.remove(streamId));
+        Futures.logFailure(stopped.thenRun(() -> stoppingReplicas.remove(streamId)));
     }
 
     /** Frees the streams that were deleted while this node was down. */

@@ -3,6 +3,7 @@ package io.sentinelsync.stream.compression;
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -35,7 +36,10 @@ final class DictionaryTrainer {
 
     /** The samples of one table. */
     private static final class SampleSet {
+        @GuardedBy("this")
         final List<byte[]> rows = new ArrayList<>();
+
+        @GuardedBy("this")
         int byteCount;
     }
 
@@ -90,8 +94,11 @@ final class DictionaryTrainer {
     }
 
     private RowDictionary trainDictionary(String table, SampleSet samples) {
-        var trainer = new ZstdDictTrainer(samples.byteCount, DICTIONARY_BYTES, RowCodec.COMPRESSION_LEVEL);
-        samples.rows.forEach(trainer::addSample);
+        ZstdDictTrainer trainer;
+        synchronized (samples) {
+            trainer = new ZstdDictTrainer(samples.byteCount, DICTIONARY_BYTES, RowCodec.COMPRESSION_LEVEL);
+            samples.rows.forEach(trainer::addSample);
+        }
         ByteBuffer trained = trainer.trainSamplesDirect();
         byte[] content = new byte[trained.remaining()];
         trained.get(content);

@@ -6,6 +6,7 @@ import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.stream.Operation;
@@ -126,12 +127,12 @@ public final class RowDecompressor {
     /** If the update fails, the next read of the row repeats it. */
     private void reportLoss() {
         var key = RowDictionary.Loss.TABLE.getKey(streamId);
-        metadata.update((snapshot, changes) -> {
+        Futures.ignoreResult(metadata.update((snapshot, changes) -> {
             if (snapshot.get(StreamRecord.TABLE.getKey(streamId)).isPresent()
                     && snapshot.get(key).isEmpty()) {
                 changes.put(key, new RowDictionary.Loss(streamId));
             }
-        });
+        }));
     }
 
     private ServiceException createMissingDictionaryError(int id) {

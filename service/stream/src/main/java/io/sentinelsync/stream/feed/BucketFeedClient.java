@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
@@ -162,7 +163,7 @@ final class BucketFeedClient implements BucketFeed {
         }
         if (!isLocating && (session == null || !session.role.isLeader())) {
             isLocating = true;
-            searchMember().thenRunAsync(() -> isLocating = false, executor);
+            Futures.logFailure(searchMember().thenRunAsync(() -> isLocating = false, executor));
         }
     }
 
@@ -216,7 +217,7 @@ final class BucketFeedClient implements BucketFeed {
 
     private <Q> void callMember(Session target, RpcMethod<Q, Boolean> method, Q request) {
         long sentAtNanos = System.nanoTime();
-        rpc.call(target.member, method, request, CALL_TIMEOUT)
+        Futures.logFailure(rpc.call(target.member, method, request, CALL_TIMEOUT)
                 .whenComplete((response, failure) -> target.roundTripNanos = System.nanoTime() - sentAtNanos)
                 .exceptionallyAsync(
                         failure -> {
@@ -225,7 +226,7 @@ final class BucketFeedClient implements BucketFeed {
                             }
                             return false;
                         },
-                        executor);
+                        executor));
     }
 
     private void handlePush(Session sender, Push push, long receivedAtNanos) {

@@ -59,8 +59,9 @@ final class MemberLocator {
                             member, LEADER_WAIT_MILLIS * (member.role().knowsLeader() ? 1 : 2), TimeUnit.MILLISECONDS);
                 }))
                 .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(probes)
-                .whenComplete((unused, failure) -> result.completeExceptionally(new ServiceException(
+        Futures.onCompletion(
+                CompletableFuture.allOf(probes),
+                (unused, failure) -> result.completeExceptionally(new ServiceException(
                         FeedError.FEED_UNAVAILABLE,
                         "No member of streamId=%s is reachable.".formatted(streamId),
                         failure)));

@@ -6,6 +6,8 @@ import io.netty.channel.EventLoop;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Backoff;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.Rpc;
@@ -110,12 +112,12 @@ final class PartitionFeedClient implements PartitionFeed {
             return;
         }
         startSelection();
-        selection.thenAcceptAsync(
+        Futures.logFailure(selection.thenAcceptAsync(
                 member -> member.ifPresentOrElse(this::readBatch, () -> {
                     recordTimeout();
                     retryLater();
                 }),
-                eventLoop);
+                eventLoop));
     }
 
     private void startSelection() {
@@ -143,10 +145,12 @@ final class PartitionFeedClient implements PartitionFeed {
                         head -> {
                             if (head.position().index() < received.index()) {
                                 seenIndex.set(0);
-                                previousBatch.whenComplete((unused, batchFailure) -> failFeed(new ServiceException(
-                                        FeedError.FEED_DIVERGED,
-                                        "The subscriber is at %s, but the log ends at %s."
-                                                .formatted(received, head.position()))));
+                                Futures.onCompletion(
+                                        previousBatch,
+                                        (unused, batchFailure) -> failFeed(new ServiceException(
+                                                FeedError.FEED_DIVERGED,
+                                                "The subscriber is at %s, but the log ends at %s."
+                                                        .formatted(received, head.position()))));
                             }
                         },
                         eventLoop);
@@ -166,26 +170,26 @@ final class PartitionFeedClient implements PartitionFeed {
     }
 
     private void retryLater() {
-        eventLoop.schedule(this::selectMember, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleOnce(eventLoop, this::selectMember, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void readBatch(Address member) {
-        rpc.call(
+        Futures.onCompletion(
+                rpc.call(
                         member,
                         FeedProtocol.selectEntryMethods(featureLevel.get()).readPartitions(),
                         new PartitionRead(streamId, partitions, position),
-                        readTimeout)
-                .whenCompleteAsync(
-                        (batch, failure) -> {
-                            if (failure != null) {
-                                handleReadFailure(member, failure);
-                            } else {
-                                previousBatch
-                                        .thenRunAsync(() -> handleBatch(member, batch), eventLoop)
-                                        .exceptionally(this::failFeed);
-                            }
-                        },
-                        eventLoop);
+                        readTimeout),
+                (batch, failure) -> {
+                    if (failure != null) {
+                        handleReadFailure(member, failure);
+                    } else {
+                        previousBatch
+                                .thenRunAsync(() -> handleBatch(member, batch), eventLoop)
+                                .exceptionally(this::failFeed);
+                    }
+                },
+                eventLoop);
     }
 
     private void handleBatch(Address member, PartitionBatch batch) {
@@ -222,7 +226,7 @@ final class PartitionFeedClient implements PartitionFeed {
             recordTimeout();
         }
         if (ServiceException.hasCode(failure, FeedError.FEED_DIVERGED)) {
-            previousBatch.whenComplete((unused, batchFailure) -> failFeed(failure));
+            Futures.onCompletion(previousBatch, (unused, batchFailure) -> failFeed(failure));
         } else if (ServiceException.hasCode(failure, FeedError.FEED_PURGED) || !purgedMembers.isEmpty()) {
             tryOtherMember(member, failure);
         } else {
@@ -249,13 +253,15 @@ final class PartitionFeedClient implements PartitionFeed {
                 .filter(other -> !purgedMembers.contains(other))
                 .toList();
         if (candidates.isEmpty()) {
-            previousBatch.whenComplete((unused, batchFailure) -> failFeed(new ServiceException(
-                    FeedError.FEED_PURGED,
-                    "No reachable member of streamId=%s has the entries after index=%d."
-                            .formatted(streamId, position.index()))));
+            Futures.onCompletion(
+                    previousBatch,
+                    (unused, batchFailure) -> failFeed(new ServiceException(
+                            FeedError.FEED_PURGED,
+                            "No reachable member of streamId=%s has the entries after index=%d."
+                                    .formatted(streamId, position.index()))));
         } else if (!isClosed) {
             Address next = candidates.get((candidates.indexOf(member) + 1) % candidates.size());
-            eventLoop.schedule(() -> readBatch(next), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            PeriodicTasks.scheduleOnce(eventLoop, () -> readBatch(next), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

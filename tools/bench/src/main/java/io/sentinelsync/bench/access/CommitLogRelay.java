@@ -8,6 +8,8 @@ import io.sentinelsync.bench.check.CommitLog;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -43,7 +45,8 @@ public final class CommitLogRelay implements AutoCloseable {
     private final ScheduledExecutorService reader =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("bench-commit-log"));
     private final CoalescedRead<Long> commitCount = new CoalescedRead<>(() -> CompletableFuture.supplyAsync(
-            this::copyNewCommits, task -> reader.schedule(task, READ_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)));
+            this::copyNewCommits,
+            task -> PeriodicTasks.scheduleOnce(reader, task, READ_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)));
     private final ReadOnlyServer server;
     private volatile long storedCount;
     private String lastFailure = "";
@@ -57,7 +60,7 @@ public final class CommitLogRelay implements AutoCloseable {
         output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
         server = new ReadOnlyServer(address, afterIndex -> readPage(Long.parseLong(afterIndex)));
         // The relay keeps reading without requests, so that the source's log is never truncated past its position.
-        reader.scheduleWithFixedDelay(commitCount::readValue, 0, 1, TimeUnit.SECONDS);
+        PeriodicTasks.scheduleTask(reader, () -> Futures.ignoreResult(commitCount.readValue()), 0, 1, TimeUnit.SECONDS);
     }
 
     private long copyNewCommits() {

@@ -11,6 +11,8 @@ import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.ActionKind;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,9 +98,10 @@ public final class ActionRunner implements AutoCloseable {
             return;
         }
         unfinishedCount.incrementAndGet();
-        timer.schedule(
-                () -> CompletableFuture.runAsync(task, threads)
-                        .whenComplete((result, failure) -> unfinishedCount.decrementAndGet()),
+        PeriodicTasks.scheduleOnce(
+                timer,
+                () -> Futures.logFailure(CompletableFuture.runAsync(task, threads)
+                        .whenComplete((result, failure) -> unfinishedCount.decrementAndGet())),
                 originMicros + EpochClock.toMicros(second) - EpochClock.getMicros(),
                 TimeUnit.MICROSECONDS);
     }

@@ -15,6 +15,7 @@ import io.sentinelsync.bench.workload.Action.Direction;
 import io.sentinelsync.bench.workload.Action.Peer;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.FreePorts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.rpc.Transports;
 import java.net.InetSocketAddress;
@@ -108,7 +109,7 @@ final class PartitionProxy implements AutoCloseable {
                 if (result.isSuccess()) {
                     clientGate.setStopped(false);
                 } else {
-                    client.close();
+                    Futures.ignoreResult(client.close());
                 }
             });
         });
@@ -130,7 +131,7 @@ final class PartitionProxy implements AutoCloseable {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            peer.writeAndFlush(message);
+            Futures.ignoreResult(peer.writeAndFlush(message));
         }
 
         @Override
@@ -145,7 +146,7 @@ final class PartitionProxy implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
+            Futures.ignoreResult(context.close());
         }
     }
 }

@@ -14,6 +14,7 @@ import io.sentinelsync.bench.workload.Scope;
 import io.sentinelsync.bench.workload.Seeds;
 import io.sentinelsync.bench.workload.Workload.Edit;
 import io.sentinelsync.bench.workload.WriteOperation;
+import io.sentinelsync.core.Futures;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -69,8 +70,10 @@ public record EditLoad(
             acknowledgements.add(acknowledgement);
             if (random.nextDouble() < edit.concurrentWriteProbability()) {
                 WriteOperation operation = edit.concurrentWriteOperations().drawValue(random);
-                acknowledgement.thenRun(() -> scheduler.scheduleNow(
-                        () -> backend.applyOperation(operation, collection, owner, write.id(), random)));
+                Futures.onSuccess(
+                        acknowledgement,
+                        unused -> scheduler.scheduleNow(
+                                () -> backend.applyOperation(operation, collection, owner, write.id(), random)));
             }
         }
         RequestKind kind = random.nextDouble() < edit.disconnectAfterRequestProbability()
@@ -126,19 +129,17 @@ public record EditLoad(
             RequestKind kind,
             List<CompletableFuture<BatchAcknowledged>> acknowledgements,
             double second) {
-        CompletableFuture.allOf(acknowledgements.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> {
-                    LongList writeTags = new LongArrayList();
-                    long startMicros = scheduler.toMicros(second);
-                    for (CompletableFuture<BatchAcknowledged> acknowledgement : acknowledgements) {
-                        writeTags.add(acknowledgement.join().writeTag());
-                        startMicros =
-                                Math.max(startMicros, acknowledgement.join().timeMicros());
-                    }
-                    int collection = acknowledgements.isEmpty()
-                            ? -1
-                            : acknowledgements.get(0).join().collection();
-                    tablet.requestCheckpoint(kind, writeTags, collection, startMicros);
-                });
+        Futures.onSuccess(CompletableFuture.allOf(acknowledgements.toArray(CompletableFuture<?>[]::new)), unused -> {
+            LongList writeTags = new LongArrayList();
+            long startMicros = scheduler.toMicros(second);
+            for (CompletableFuture<BatchAcknowledged> acknowledgement : acknowledgements) {
+                writeTags.add(acknowledgement.join().writeTag());
+                startMicros = Math.max(startMicros, acknowledgement.join().timeMicros());
+            }
+            int collection = acknowledgements.isEmpty()
+                    ? -1
+                    : acknowledgements.get(0).join().collection();
+            tablet.requestCheckpoint(kind, writeTags, collection, startMicros);
+        });
     }
 }

@@ -12,6 +12,7 @@ import io.sentinelsync.bench.monitor.StreamMonitor;
 import io.sentinelsync.bench.monitor.TraceMonitor;
 import io.sentinelsync.bench.trace.TraceCollector;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.localcluster.ClusterDescriptor;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +110,7 @@ final class Monitoring implements AutoCloseable {
                 LOG.warn("A poll failed", e);
             }
         };
-        poller.scheduleWithFixedDelay(guardedTask, 0, intervalMillis, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(poller, guardedTask, 0, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
     boolean hasPendingSnapshot() {

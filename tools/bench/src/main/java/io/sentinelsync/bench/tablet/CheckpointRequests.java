@@ -4,6 +4,7 @@ import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.check.Observation.RequestAnswered;
 import io.sentinelsync.bench.check.Observation.RequestIssued;
 import io.sentinelsync.bench.check.Observation.RequestKind;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class CheckpointRequests {
             return;
         }
         long sentMicros = EpochClock.getMicros();
-        RequestAttempt.sendRequest(tablet, route, reconnectsAfterSending).whenComplete((answer, failure) -> {
+        Futures.onCompletion(RequestAttempt.sendRequest(tablet, route, reconnectsAfterSending), (answer, failure) -> {
             if (failure == null) {
                 long arrivalMicros = EpochClock.getMicros() + tablet.getLink().drawOneWayMicros();
                 group.addObservation(

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.sentinelsync.bench.EpochClock;
+import io.sentinelsync.core.PeriodicTasks;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +75,7 @@ public final class ReadGate extends ChannelDuplexHandler {
                     hasTimer = false;
                     releaseBuffers(handlerContext);
                 };
-                handlerContext.executor().schedule(resume, delayMicros, TimeUnit.MICROSECONDS);
+                PeriodicTasks.scheduleOnce(handlerContext.executor(), resume, delayMicros, TimeUnit.MICROSECONDS);
             } else {
                 ByteBuf buffer = heldBuffers.remove();
                 onBytes.accept(buffer.readableBytes());

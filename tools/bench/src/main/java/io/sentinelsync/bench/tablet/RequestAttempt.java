@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.Json;
 import java.io.IOException;
 import java.util.Deque;
@@ -57,7 +58,7 @@ final class RequestAttempt extends SimpleChannelInboundHandler<FullHttpResponse>
                 connecting.channel().pipeline().remove(attempt);
                 idleChannels.push(connecting.channel());
             } else if (connecting.channel().isRegistered()) {
-                connecting.channel().close();
+                Futures.ignoreResult(connecting.channel().close());
             }
         });
         connecting.addListener(connection -> {
@@ -118,7 +119,7 @@ final class RequestAttempt extends SimpleChannelInboundHandler<FullHttpResponse>
     private static final class IdleFailureHandler extends ChannelInboundHandlerAdapter {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
+            Futures.ignoreResult(context.close());
         }
     }
 }

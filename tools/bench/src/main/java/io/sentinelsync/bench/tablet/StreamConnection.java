@@ -20,6 +20,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.balancer.LoadBalancer;
 import io.sentinelsync.bench.check.ViolationException;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +97,7 @@ final class StreamConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void scheduleTimeoutCheck(long delayMicros) {
-        tablet.getEventLoop().schedule(this::checkTimeout, delayMicros, TimeUnit.MICROSECONDS);
+        PeriodicTasks.scheduleOnce(tablet.getEventLoop(), this::checkTimeout, delayMicros, TimeUnit.MICROSECONDS);
     }
 
     private void checkTimeout() {
@@ -205,7 +207,7 @@ final class StreamConnection extends SimpleChannelInboundHandler<HttpObject> {
     void close() {
         leaveHalfOpen();
         if (connecting.channel().isRegistered()) {
-            connecting.channel().close();
+            Futures.ignoreResult(connecting.channel().close());
         }
     }
 }

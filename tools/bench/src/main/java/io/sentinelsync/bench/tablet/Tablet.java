@@ -24,6 +24,7 @@ import io.sentinelsync.bench.workload.Workload.Client;
 import io.sentinelsync.bench.workload.Workload.CloseMode;
 import io.sentinelsync.bench.workload.Workload.Link;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.core.PeriodicTasks;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -217,7 +218,7 @@ public final class Tablet {
                 reconnectIfSilentSince(answeredMicros);
             }
         };
-        eventLoop.schedule(check, getClient().requestTimeoutMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleOnce(eventLoop, check, getClient().requestTimeoutMillis(), TimeUnit.MILLISECONDS);
     }
 
     void handleConnectionFailure(String cause) {
@@ -232,7 +233,7 @@ public final class Tablet {
                 (double) getClient().backoffMaxMillis(),
                 Math.scalb((double) getClient().backoffInitialMillis(), earlierFailureCount));
         double delayMillis = Math.max((double) getClient().backoffMinMillis(), random.nextDouble() * limitMillis);
-        eventLoop.schedule(retry, Math.round(delayMillis * 1000), TimeUnit.MICROSECONDS);
+        PeriodicTasks.scheduleOnce(eventLoop, retry, Math.round(delayMillis * 1000), TimeUnit.MICROSECONDS);
     }
 
     void completeCheckpoint(long arrivalMicros) throws ViolationException {
@@ -305,7 +306,7 @@ public final class Tablet {
         long arrivalMicros =
                 Math.max(link.sendBytes(byteCount, nowMicros) + extraDelayMicros, target.getSendBlockedUntilMicros());
         Runnable send = () -> channel.writeAndFlush(request).addListener(result -> onSent.run());
-        eventLoop.schedule(send, arrivalMicros - nowMicros, TimeUnit.MICROSECONDS);
+        PeriodicTasks.scheduleOnce(eventLoop, send, arrivalMicros - nowMicros, TimeUnit.MICROSECONDS);
     }
 
     String getClientId() {

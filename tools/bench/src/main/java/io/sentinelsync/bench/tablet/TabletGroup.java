@@ -9,6 +9,7 @@ import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.measure.SeriesNames;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.Workload;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.rpc.Transports;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -87,7 +88,7 @@ public final class TabletGroup implements AutoCloseable {
                     SeriesNames.EVENT_LOOP_DELAY_MS, dueMicros, (EpochClock.getMicros() - dueMicros) / 1e3, 1);
             scheduleDelayProbe(eventLoop);
         };
-        eventLoop.schedule(probe, DELAY_PROBE_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+        PeriodicTasks.scheduleOnce(eventLoop, probe, DELAY_PROBE_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
     }
 
     /** A tablet keeps its load balancer, which chooses the node. */

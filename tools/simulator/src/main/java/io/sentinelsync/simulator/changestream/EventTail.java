@@ -1,5 +1,6 @@
 package io.sentinelsync.simulator.changestream;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.simulator.primary.SourceView;
 import io.sentinelsync.simulator.replica.EventBatch;
 import io.sentinelsync.simulator.replica.PaddingCodec;
@@ -90,7 +91,7 @@ public final class EventTail {
             pollCount--;
             return;
         }
-        view.pollEvents(sessionId, receivedIndex).whenComplete((response, failure) -> {
+        Futures.onCompletion(view.pollEvents(sessionId, receivedIndex), (response, failure) -> {
             if (failure == null) {
                 acceptResponse(response);
                 pollEvents();

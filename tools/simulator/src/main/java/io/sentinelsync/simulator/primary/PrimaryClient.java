@@ -2,6 +2,8 @@ package io.sentinelsync.simulator.primary;
 
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
@@ -125,13 +127,14 @@ public final class PrimaryClient {
             return;
         }
         for (Address voter : voters) {
-            rpc.call(voter, PrimaryProtocol.PROBE, Bytes.EMPTY, PROBE_TIMEOUT).thenRun(() -> {
+            Futures.onSuccess(rpc.call(voter, PrimaryProtocol.PROBE, Bytes.EMPTY, PROBE_TIMEOUT), unused -> {
                 if (primary.complete(voter)) {
                     failCallsToOthers(voter);
                 }
             });
         }
-        rpc.getEventLoops().schedule(() -> probeVoters(primary), PROBE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+        PeriodicTasks.scheduleOnce(
+                rpc.getEventLoops(), () -> probeVoters(primary), PROBE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     }
 
     /** A paused or unreachable former primary would otherwise hold these calls until their timeout. */

@@ -2,6 +2,7 @@ package io.sentinelsync.simulator.primary;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.simulator.Fault;
 import io.sentinelsync.simulator.SimulatorConfig;
@@ -102,12 +103,14 @@ public final class SourceView {
 
     private void pollState() {
         if (!isClosed) {
-            primary.callPrimary(
-                            PrimaryProtocol.POLL_STATE,
-                            new LogRequest(0, head.state().version()),
-                            STATE_POLL_TIMEOUT)
-                    .thenApply(this::adoptHead)
-                    .whenCompleteAsync((response, failure) -> pollState(), executor);
+            Futures.onCompletion(
+                    primary.callPrimary(
+                                    PrimaryProtocol.POLL_STATE,
+                                    new LogRequest(0, head.state().version()),
+                                    STATE_POLL_TIMEOUT)
+                            .thenApply(this::adoptHead),
+                    (response, failure) -> pollState(),
+                    executor);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.sentinelsync.simulator.replica;
 
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.simulator.RandomValue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -17,8 +19,8 @@ public final class Delays {
         if (delayNanos <= 0) {
             return action.get();
         }
-        return CompletableFuture.supplyAsync(action, task -> timer.schedule(task, delayNanos, TimeUnit.NANOSECONDS))
-                .thenCompose(result -> result);
+        return Futures.composeAsync(
+                action, task -> PeriodicTasks.scheduleOnce(timer, task, delayNanos, TimeUnit.NANOSECONDS));
     }
 
     public static long sampleNanos(RandomValue millis) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.simulator.SimulatorError;
@@ -108,8 +109,10 @@ final class MutationBatcher {
     }
 
     private void appendEntry(List<Pending> batch) {
-        appender.apply(Lists.transform(batch, Pending::mutation))
-                .whenCompleteAsync((result, failure) -> finishEntry(batch, result, failure), executor);
+        Futures.onCompletion(
+                appender.apply(Lists.transform(batch, Pending::mutation)),
+                (result, failure) -> finishEntry(batch, result, failure),
+                executor);
     }
 
     private static int countBytes(List<Pending> batch) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
@@ -146,6 +147,7 @@ public final class Replica implements AutoCloseable {
      * Prepares entries concurrently and appends them in the order of the calls, so a small entry does not overtake a large
      * one. Statements are not prepared on arrival, because the results for a whole backlog would be evicted or outdated.
      */
+    @SuppressWarnings("FutureReturnValueIgnored") // The nested future separates the submission from the commit.
     private CompletableFuture<Bytes> appendEntry(List<Mutation> mutations) {
         CompletableFuture<Void> prepared =
                 CompletableFuture.runAsync(() -> stateMachine.prepareStatements(mutations), workers);
@@ -220,7 +222,7 @@ public final class Replica implements AutoCloseable {
         NodeId successor = voters.get((voters.indexOf(config.findLocalNode()) + 1) % voters.size())
                 .id();
         if (voters.size() > 1) {
-            log.transferLeadership(successor).whenComplete((done, failure) -> {
+            Futures.onCompletion(log.transferLeadership(successor), (done, failure) -> {
                 if (failure != null) {
                     LOG.warn("The transfer of the primary to node={} failed: {}", successor, failure.toString());
                 }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.simulator.query.CommandException;
 import io.sentinelsync.simulator.query.FieldPath;
 import io.sentinelsync.simulator.query.ServerCode;
@@ -63,7 +64,7 @@ public final class WireConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (!(cause instanceof IOException)) {
             LOG.warn("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
         }
-        context.close();
+        Futures.ignoreResult(context.close());
     }
 
     private void executeRequest() {
@@ -85,9 +86,8 @@ public final class WireConnection extends SimpleChannelInboundHandler<ByteBuf> {
                     APPLICATION_NAME_PATH.findElements(command.body()).contains(SERVICE_APPLICATION_NAME),
                     channel.eventLoop());
         }
-        handler.apply(client, command)
-                .thenAccept(reply -> deliverReply(request, reply))
-                .whenComplete((done, failure) -> {
+        Futures.onCompletion(
+                handler.apply(client, command).thenAccept(reply -> deliverReply(request, reply)), (done, failure) -> {
                     if (failure != null) {
                         channel.pipeline().fireExceptionCaught(failure);
                     }
@@ -98,10 +98,10 @@ public final class WireConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private void deliverReply(WireRequest request, Reply reply) {
         switch (reply.delivery()) {
             case SEND ->
-                channel.writeAndFlush(
+                Futures.ignoreResult(channel.writeAndFlush(
                         request.expectsReply() ? request.encodeReply(channel.alloc(), reply) : Unpooled.EMPTY_BUFFER,
-                        channel.newPromise().addListener(written -> finishRequest()));
-            case CLOSE_CONNECTION -> channel.close();
+                        channel.newPromise().addListener(written -> finishRequest())));
+            case CLOSE_CONNECTION -> Futures.ignoreResult(channel.close());
             case FREEZE_CONNECTION -> {}
         }
     }
