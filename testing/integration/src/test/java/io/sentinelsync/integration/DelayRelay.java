@@ -14,14 +14,14 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Relays TCP connections to a loopback port, and delays the bytes that the server sends. */
-final class DelayRelay implements AutoCloseable {
+public final class DelayRelay implements AutoCloseable {
     private final ServerSocket listener =
             new ServerSocket(FreePorts.allocatePort(), 0, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Set<Socket> openClients = ConcurrentHashMap.newKeySet();
     private volatile Predicate<Socket> isStalled = client -> false;
 
-    DelayRelay(int serverPort, Supplier<Duration> delay) throws IOException {
+    public DelayRelay(int serverPort, Supplier<Duration> delay) throws IOException {
         threads.submit(() -> {
             while (true) {
                 Socket client = listener.accept();
@@ -39,7 +39,7 @@ final class DelayRelay implements AutoCloseable {
         });
     }
 
-    int getPort() {
+    public int getPort() {
         return listener.getLocalPort();
     }
 
