@@ -7,10 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.core.BackgroundBudget.Work;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,52 +59,65 @@ class BackgroundBudgetTest {
         assertThat(limited.getMeanDelayMillis()).isLessThan(unlimited.getMeanDelayMillis() / 2);
     }
 
-    @ParameterizedTest
-    @EnumSource(Work.class)
-    void givesBucketToHighestPriorityAndFloorsToOthers(Work highest) {
-        Work[] works = EnumSet.range(highest, Work.FIRST_SNAPSHOT).toArray(Work[]::new);
-        var node = new ModelNode(Resource.CORES, 1, works);
+    @Test
+    void dividesSpareCapacityByWeight() {
+        var node = new ModelNode(Resource.CORES, 1, Work.values());
         node.foregroundShare = 0.3;
         node.runSeconds(5);
         node.runSeconds(120);
 
-        assertThat(node.getRate(highest)).isGreaterThan(0.35 * CAPACITY_BYTES_PER_SECOND);
-        for (int index = 1; index < works.length; index++) {
-            assertThat(node.getRate(works[index])).isBetween(7e6, 20e6);
-        }
+        double firstSnapshotRate = node.getRate(Work.FIRST_SNAPSHOT);
+        assertThat(firstSnapshotRate).isGreaterThan(0.1 * CAPACITY_BYTES_PER_SECOND);
+        assertThat(node.getRate(Work.REPAIR) / firstSnapshotRate).isBetween(1.3, 1.7);
+        assertThat(node.getRate(Work.RESNAPSHOT) / firstSnapshotRate).isBetween(1.7, 2.3);
     }
 
     @ParameterizedTest
     @EnumSource(Resource.class)
-    void keepsFloorsUnderContentionFromOtherProgramsAndThenRecovers(Resource resource) {
+    void keepsMinimumRatesUnderContentionFromOtherProgramsAndThenRecovers(Resource resource) {
         var node = new ModelNode(resource, 1, Work.values());
         node.externalDelayNanos = MILLISECONDS.toNanos(40);
         node.runSeconds(5);
         node.runSeconds(60);
 
-        assertThat(node.getRate(Work.RESNAPSHOT)).isBetween(16e6, 28e6);
-        assertThat(node.getRate(Work.REPAIR)).isBetween(15e6, 17e6);
-        assertThat(node.getRate(Work.FIRST_SNAPSHOT)).isBetween(7.5e6, 8.5e6);
+        assertThat(node.getRate(Work.RESNAPSHOT)).isBetween(31e6, 33e6);
+        assertThat(node.getRate(Work.REPAIR)).isBetween(23e6, 25e6);
+        assertThat(node.getRate(Work.FIRST_SNAPSHOT)).isBetween(15e6, 17e6);
 
         node.externalDelayNanos = 0;
         node.runSeconds(6);
         node.runSeconds(10);
-        assertThat(node.getRate(Work.RESNAPSHOT)).isGreaterThan(CAPACITY_BYTES_PER_SECOND / 2);
+        assertThat(Arrays.stream(Work.values()).mapToDouble(node::getRate).sum())
+                .isGreaterThan(CAPACITY_BYTES_PER_SECOND / 2);
     }
 
+    /** The work needs 67 MB/s, which leaves the node mostly idle. */
     @ParameterizedTest
-    @ValueSource(ints = {5, 50, 150})
-    void ignoresShortPause(int pauseMillis) {
-        var budget = new BackgroundBudget(CORE_COUNT, 0);
-        double initialRate = budget.getBytesPerSecond();
-        long nowNanos = 0;
-        for (int index = 0; index < 20; index++) {
-            long delayNanos = index == 5 ? MILLISECONDS.toNanos(pauseMillis) : 0;
-            nowNanos += BackgroundBudget.SAMPLE_PERIOD_NANOS + delayNanos;
-            budget.recordDelays(delayNanos, 0, nowNanos);
+    @ValueSource(ints = {50, 150, 400, 1000})
+    void doesNotThrottleAfterSingleSlowSyncs(int syncMillis) {
+        var node = new ModelNode(Resource.DISK, 1, Work.FIRST_SNAPSHOT);
+        node.sourceLagNanos = MILLISECONDS.toNanos(250);
+        node.runSeconds(5);
+        for (int index = 0; index < 10; index++) {
+            node.externalDelayNanos = MILLISECONDS.toNanos(syncMillis);
+            node.runMillis(syncMillis);
+            node.externalDelayNanos = 0;
+            node.runSeconds(5);
 
-            assertThat(budget.getBytesPerSecond()).isEqualTo(initialRate);
+            assertThat(node.getRate(Work.FIRST_SNAPSHOT)).isGreaterThan(60e6);
         }
+        assertThat(node.budget.getBytesPerSecond()).isGreaterThan(CAPACITY_BYTES_PER_SECOND);
+    }
+
+    @Test
+    void ignoresDelaysWithoutBackgroundWork() {
+        var node = new ModelNode(Resource.DISK, 1);
+        double initialRate = node.budget.getBytesPerSecond();
+        node.externalDelayNanos = MILLISECONDS.toNanos(100);
+
+        node.runSeconds(10);
+
+        assertThat(node.budget.getBytesPerSecond()).isEqualTo(initialRate);
     }
 
     /** Each kind of work has 32 chunks in flight. A chunk waits for the source, and then joins the node's queue. */
@@ -146,11 +160,15 @@ class BackgroundBudgetTest {
             return delaySumNanos / 1e6 * STEP_NANOS / runNanos;
         }
 
-        /** Resets the statistics and runs. */
         void runSeconds(int seconds) {
+            runMillis(SECONDS.toMillis(seconds));
+        }
+
+        /** Resets the statistics and runs. */
+        void runMillis(long millis) {
             admittedBytes = new long[works.size()];
             delaySumNanos = 0;
-            runNanos = SECONDS.toNanos(seconds);
+            runNanos = MILLISECONDS.toNanos(millis);
             for (long endNanos = nowNanos + runNanos; nowNanos < endNanos; nowNanos += STEP_NANOS) {
                 long delayNanos = Math.max(0, queueEndNanos - nowNanos) + externalDelayNanos;
                 delaySumNanos += delayNanos;

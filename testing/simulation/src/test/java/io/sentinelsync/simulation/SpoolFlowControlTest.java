@@ -93,6 +93,8 @@ class SpoolFlowControlTest extends ScenarioTestBase {
     }
 
     private void startContention(ModelSpool spool) {
+        // The budget falls only while it is in use.
+        spool.getBudget().chargeBytes(BackgroundBudget.Work.REPAIR, 0, loop.getNanos());
         spool.getBudget().recordDelays(Duration.ofSeconds(1).toNanos(), 0, loop.getNanos());
         loop.scheduleTask(Duration.ofNanos(BackgroundBudget.SAMPLE_PERIOD_NANOS), () -> startContention(spool));
     }

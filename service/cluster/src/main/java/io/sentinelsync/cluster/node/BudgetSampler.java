@@ -13,13 +13,15 @@ import java.util.concurrent.TimeUnit;
 
 /** Measures the delays for the node's {@link BackgroundBudget} and the free space for its {@link DiskBudget}. */
 final class BudgetSampler implements AutoCloseable {
+    /** The period while there is no background work. Most of a sample's cost is the thread's wake-up. */
+    private static final long IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("budget-sampler"));
     private final BackgroundBudget budget;
     private final RaftHost raftHost;
     private final DiskBudget diskBudget;
     private final File dataDirectory;
-    private long dueAtNanos = System.nanoTime();
 
     BudgetSampler(BackgroundBudget budget, RaftHost raftHost, DiskBudget diskBudget, Path dataDirectory) {
         this.budget = budget;
@@ -27,20 +29,31 @@ final class BudgetSampler implements AutoCloseable {
         this.diskBudget = diskBudget;
         this.dataDirectory = dataDirectory.toFile();
         recordSpace();
-        PeriodicTasks.scheduleTask(
-                timer, this::recordSample, 0, BackgroundBudget.SAMPLE_PERIOD_NANOS, TimeUnit.NANOSECONDS);
+        scheduleSample();
     }
 
     @Override
-    public void close() {
-        timer.shutdown();
+    public synchronized void close() {
+        timer.shutdownNow();
     }
 
-    private void recordSample() {
+    private synchronized void scheduleSample() {
         long nowNanos = System.nanoTime();
-        budget.recordDelays(nowNanos - dueAtNanos, raftHost.sampleSyncDelayNanos(), nowNanos);
-        recordSpace();
-        dueAtNanos = System.nanoTime() + BackgroundBudget.SAMPLE_PERIOD_NANOS;
+        long delayNanos = budget.isInUse(nowNanos) ? BackgroundBudget.SAMPLE_PERIOD_NANOS : IDLE_PERIOD_NANOS;
+        if (!timer.isShutdown()) {
+            PeriodicTasks.scheduleOnce(
+                    timer, () -> recordSample(nowNanos + delayNanos), delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void recordSample(long dueAtNanos) {
+        long nowNanos = System.nanoTime();
+        try {
+            recordSpace();
+            budget.recordDelays(nowNanos - dueAtNanos, raftHost.sampleSyncDelayNanos(), nowNanos);
+        } finally {
+            scheduleSample();
+        }
     }
 
     private void recordSpace() {

@@ -24,9 +24,9 @@ class ReadThrottleTest {
         assertThat(throttle.canStartRead(true, 0)).isTrue();
     }
 
-    /** Each read takes 5 s at the source and returns 1 MB. The lowest rates of one core are 2 and 3 MB/s. The last 60 s count. */
+    /** Each read takes 5 s at the source and returns 1 MB. The lowest rates of one core are 2 and 4 MB/s. The last 60 s count. */
     @ParameterizedTest
-    @CsvSource({"0, false, 3000, 3000", "10, false, 118, 122", "10, true, 178, 182"})
+    @CsvSource({"0, false, 3000, 3000", "10, false, 118, 122", "10, true, 238, 242"})
     void admitsReadsByLocalSchedulingDelayAndPriority(long delayMillis, boolean isUrgent, int minCount, int maxCount) {
         int readCount = 0;
         for (long nowNanos = 0; nowNanos < SECONDS.toNanos(70); nowNanos += BackgroundBudget.SAMPLE_PERIOD_NANOS) {
