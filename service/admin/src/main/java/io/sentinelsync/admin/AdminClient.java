@@ -2,28 +2,42 @@ package io.sentinelsync.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.net.UrlEscapers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.sentinelsync.admin.AdminMessages.Outcome;
+import io.sentinelsync.admin.AdminMessages.ResnapshotConfirmation;
+import io.sentinelsync.admin.AdminMessages.RestoreResult;
+import io.sentinelsync.admin.AdminMessages.SourceMove;
+import io.sentinelsync.admin.AdminMessages.Takeover;
+import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.control.migration.DeploymentPlan;
+import io.sentinelsync.control.migration.MigrationCommand;
+import io.sentinelsync.control.migration.RuleSets.CommandResult;
+import io.sentinelsync.control.migration.RuleSets.DeployRequest;
+import io.sentinelsync.control.migration.RuleSets.DeployResult;
+import io.sentinelsync.control.status.ClusterStatus;
+import io.sentinelsync.control.verify.VerificationReport;
+import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -32,16 +46,23 @@ import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** A blocking, thread-safe client of the admin API. Each request goes to the first node that answers a probe. */
-public final class AdminClient {
+/**
+ * A blocking, thread-safe client of the admin API. Each request goes to the first node that answers a probe. That node
+ * can run another release: a field that it omits is null or zero unless its record has a default, and an enum constant
+ * that this release lacks is null. Methods with a {@code type} also accept {@link JsonNode}, which keeps every field.
+ */
+public class AdminClient {
     /** A node plans a deployment by reading the source, and repeats that during a failover. */
-    public static final Duration DEPLOYMENT_TIMEOUT = Duration.ofMinutes(2);
+    protected static final Duration DEPLOYMENT_TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final long PROBE_STAGGER_MILLIS = 200;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private static final ObjectMapper RESPONSE_MAPPER =
+            Json.MAPPER.copy().enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_AS_NULL);
 
     private final List<URI> urls;
     private final String token;
@@ -53,6 +74,15 @@ public final class AdminClient {
         this.token = token;
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         this.client = (tls == null ? builder : builder.sslContext(tls)).build();
+    }
+
+    public AdminClient(ClusterDescriptor cluster) {
+        this(
+                cluster.nodes().stream()
+                        .map(node -> URI.create(node.adminUrl()))
+                        .toList(),
+                cluster.adminToken(),
+                cluster.createAdminTlsContext());
     }
 
     private AdminClient(URI url, String token, HttpClient client) {
@@ -91,58 +121,93 @@ public final class AdminClient {
         }
     }
 
-    public JsonNode getStatus() {
-        return sendRequest("GET", "/admin/status", null, STATUS_TIMEOUT);
+    public ClusterStatus fetchStatus() {
+        return fetchStatus(ClusterStatus.class);
     }
 
-    /** Returns the status of the stream that {@code ruleSet} serves outside a migration. */
-    public JsonNode getActiveStream(String ruleSet) {
-        return getStatus()
-                .path("streams")
-                .valueStream()
-                .filter(stream -> stream.path("ruleSet").asText().equals(ruleSet)
-                        && stream.path("role").asText().equals("active"))
-                .findFirst()
-                .orElseThrow(() -> new ServiceException(
-                        CoreError.INVALID_ARGUMENT, "ruleSet=%s is not deployed.".formatted(ruleSet)));
+    public <T> T fetchStatus(Class<T> type) {
+        return sendRequest("GET", formatPath("status"), null, STATUS_TIMEOUT, type);
     }
 
-    /** Deploys rules with automatic migration at the default pace and returns the stream's ID. */
-    public String deployRules(String ruleSet, String rulesText) {
-        return deployRules(ruleSet, rulesText, Map.of()).path("streamId").asText();
+    public List<ClusterEvent> listEvents() {
+        return List.of(sendRequest("GET", formatPath("events"), null, ClusterEvent[].class));
     }
 
-    /**
-     * Deploys rules and returns {@code {streamId, version, changed, warnings}}.
-     *
-     * @param options any of fileName, audience, migrate, manual, migrationSeconds and retireAfterSeconds
-     */
-    public JsonNode deployRules(String ruleSet, String rulesText, Map<String, ?> options) {
-        Map<String, Object> body = new HashMap<>(options);
-        body.put("rules", rulesText);
-        return sendRequest("PUT", formatPath("rule-sets", ruleSet), body, DEPLOYMENT_TIMEOUT);
+    /** Returns a {@code StatusCollector.UserStatus}. */
+    public <T> T inspectUser(String userId, Class<T> type) {
+        return sendRequest("GET", "/admin/clients?user=" + URLEncoder.encode(userId, UTF_8), null, type);
     }
 
-    /**
-     * Controls a migration.
-     *
-     * @param command {@code action} (confirm, set, pause, resume, rollback, abort or finish), {@code percent} for set, and optionally {@code migrationSeconds}
-     */
-    public void controlMigration(String ruleSet, Map<String, ?> command) {
-        sendRequest("POST", formatPath("rule-sets", ruleSet, "migration"), command, DEPLOYMENT_TIMEOUT);
+    /** Fails with NOT_FOUND on a node of a release before 0.3.0. */
+    public DeploymentPlan planDeployment(String ruleSet, DeployRequest request) {
+        return sendRequest(
+                "POST", formatPath("rule-sets", ruleSet, "plan"), request, DEPLOYMENT_TIMEOUT, DeploymentPlan.class);
+    }
+
+    public DeployResult deployRules(String ruleSet, DeployRequest request) {
+        return sendRequest("PUT", formatPath("rule-sets", ruleSet), request, DEPLOYMENT_TIMEOUT, DeployResult.class);
+    }
+
+    public CommandResult controlMigration(String ruleSet, MigrationCommand command) {
+        return sendRequest(
+                "POST",
+                formatPath("rule-sets", ruleSet, "migration"),
+                command,
+                DEPLOYMENT_TIMEOUT,
+                CommandResult.class);
     }
 
     public void deleteRuleSet(String ruleSet) {
-        sendRequest("DELETE", formatPath("rule-sets", ruleSet), null);
+        sendRequest("DELETE", formatPath("rule-sets", ruleSet), null, Outcome.class);
+    }
+
+    /** {@code action} is resnapshot, pause, resume or expire-history. */
+    public Outcome controlStream(String stream, String action) {
+        return sendRequest("POST", formatPath("streams", stream, action), null, Outcome.class);
+    }
+
+    /** {@code action} is activate, drain or remove. */
+    public void controlNode(String nodeId, String action) {
+        sendRequest("POST", formatPath("nodes", nodeId, action), null, Outcome.class);
+    }
+
+    public VerificationReport startVerification(String stream, VerificationService.Options options) {
+        return sendRequest("POST", formatPath("streams", stream, "verify"), options, VerificationReport.class);
+    }
+
+    /** Only the node that started the verification knows it; see {@link #selectLiveNode}. */
+    public VerificationReport fetchVerification(String id) {
+        return sendRequest("GET", formatPath("verifications", id), null, VerificationReport.class);
+    }
+
+    public void takeOverSource(Takeover request) {
+        sendRequest("POST", formatPath("take-over"), request, Outcome.class);
+    }
+
+    public Outcome moveSource(SourceMove request) {
+        return sendRequest("POST", formatPath("source", "move"), request, Outcome.class);
+    }
+
+    public Outcome confirmResnapshot(ResnapshotConfirmation request) {
+        return sendRequest("POST", formatPath("source", "confirm-resnapshot"), request, Outcome.class);
+    }
+
+    /** Returns JSON, because a backup must keep the fields that this release does not know. */
+    public JsonNode exportMetadata() {
+        return sendRequest("GET", formatPath("metadata"), null, JsonNode.class);
+    }
+
+    public RestoreResult restoreMetadata(JsonNode export) {
+        return sendRequest("PUT", formatPath("metadata"), export, RestoreResult.class);
     }
 
     /** Polls the status, through failures, until it satisfies {@code condition}, and returns it. */
-    public JsonNode waitForStatus(Duration timeout, Predicate<JsonNode> condition) {
+    public <T> T waitForStatus(Class<T> type, Duration timeout, Predicate<T> condition) {
         long startNanos = System.nanoTime();
         String lastResult;
         do {
             try {
-                JsonNode status = getStatus();
+                T status = fetchStatus(type);
                 if (condition.test(status)) {
                     return status;
                 }
@@ -158,19 +223,6 @@ public final class AdminClient {
                         .formatted(timeout.toSeconds(), lastResult));
     }
 
-    /** Returns whether {@code status} has no problem other than those that the load or the machine's disk causes. */
-    public static boolean hasRecovered(JsonNode status) {
-        // A node of feature level 1 has no conditions, and reports none of these problems.
-        return status.path("problems").size()
-                == status.path("conditions")
-                        .valueStream()
-                        .filter(condition -> condition
-                                .path("code")
-                                .asText()
-                                .matches("SLOW_CONFIRMATIONS|REQUESTS_FAILING|DISK_NEARLY_FULL"))
-                        .count();
-    }
-
     /** Returns the path under {@code /admin} with each of {@code segments} escaped. */
     public static String formatPath(String... segments) {
         return Arrays.stream(segments)
@@ -178,12 +230,12 @@ public final class AdminClient {
                 .collect(Collectors.joining("/", "/admin/", ""));
     }
 
-    public JsonNode sendRequest(String method, String path, @Nullable Object body) {
-        return sendRequest(method, path, body, REQUEST_TIMEOUT);
+    protected <T> T sendRequest(String method, String path, @Nullable Object body, Class<T> type) {
+        return sendRequest(method, path, body, REQUEST_TIMEOUT, type);
     }
 
     /** Sends {@code body} as JSON, once. An error response becomes a {@link ServiceException} with the server's code. */
-    public JsonNode sendRequest(String method, String path, @Nullable Object body, Duration timeout) {
+    protected <T> T sendRequest(String method, String path, @Nullable Object body, Duration timeout, Class<T> type) {
         URI url = findLiveUrl();
         HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
                 .timeout(timeout)
@@ -203,7 +255,7 @@ public final class AdminClient {
                     result.at("/error/code")::asText,
                     result.at("/error/message").asText());
         }
-        return result;
+        return RESPONSE_MAPPER.convertValue(result, type);
     }
 
     private URI findLiveUrl() {

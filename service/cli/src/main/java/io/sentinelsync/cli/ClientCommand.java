@@ -1,26 +1,21 @@
 package io.sentinelsync.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.ImmutableMap;
 import com.google.errorprone.annotations.FormatMethod;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.cli.status.TextTable;
+import io.sentinelsync.control.status.StatusCollector.UserStatus;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.gateway.UserInspection;
 import java.io.IOException;
-import java.net.URLEncoder;
-import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "client", description = "Diagnoses tablets.")
 final class ClientCommand {
-    private static final Map<String, String> REQUEST_FIELDS = ImmutableMap.of(
-            "tokenClaims", "token claims",
-            "parameters", "parameters",
-            "subscriptions", "subscriptions",
-            "unknownSubscriptions", "unknown subscriptions");
 
     @Command(
             name = "inspect",
@@ -32,66 +27,69 @@ final class ClientCommand {
                     String userId,
             @Option(names = "--json", description = "Prints JSON.") boolean printsJson)
             throws IOException {
-        JsonNode inspection = admin.createClient()
-                .sendRequest("GET", "/admin/clients?user=" + URLEncoder.encode(userId, UTF_8), null);
         if (printsJson) {
-            System.out.println(inspection.toPrettyString());
+            System.out.println(
+                    admin.createClient().inspectUser(userId, JsonNode.class).toPrettyString());
             return;
         }
-        for (JsonNode node : inspection.path("nodes")) {
-            printNode(node.path("node").asText(), node);
-        }
-        inspection.path("diagnosis").forEach(line -> printLine("%s", line.asText()));
+        UserStatus status = admin.createClient().inspectUser(userId, UserStatus.class);
+        status.nodes().forEach(ClientCommand::printNode);
+        status.diagnosis().forEach(line -> printLine("%s", line));
     }
 
-    private static void printNode(String nodeId, JsonNode node) {
-        for (JsonNode refusal : node.path("refusals")) {
+    private static void printNode(UserInspection user) {
+        for (UserInspection.Refusal refusal : user.refusals()) {
             printLine(
                     "%s: refused %s times%s, last at %s. %s: %s",
-                    nodeId,
-                    refusal.path("count"),
-                    refusal.path("verified").asBoolean() ? "" : " (unverified token)",
-                    refusal.path("time").asText(),
-                    refusal.path("code").asText(),
-                    refusal.path("message").asText());
+                    user.node(),
+                    refusal.count(),
+                    refusal.verified() ? "" : " (unverified token)",
+                    refusal.time(),
+                    refusal.code(),
+                    refusal.message());
         }
-        for (JsonNode closed : node.path("closedConnections")) {
-            printConnection(nodeId, closed.path("connection"));
-            printLine(
-                    "  closed at %s. %s",
-                    closed.path("time").asText(), closed.path("cause").asText());
+        for (UserInspection.ClosedConnection closed : user.closedConnections()) {
+            printConnection(user.node(), closed.connection());
+            printLine("  closed at %s. %s", closed.time(), closed.cause());
         }
-        for (JsonNode connection : node.path("connections")) {
-            printConnection(nodeId, connection);
-            printLine("  state: %s", connection.path("state").asText());
-            printLine("  buckets: %s", connection.path("buckets"));
+        for (UserInspection.Connection connection : user.connections()) {
+            printConnection(user.node(), connection);
+            printLine("  state: %s", connection.state());
+            printLine("  buckets: %s", Json.encode(connection.buckets()).toUtf8());
         }
-        for (JsonNode request : node.path("pendingRequests")) {
+        for (UserInspection.PendingRequest request : user.pendingRequests()) {
             printLine(
                     "%s: checkpoint request pending for %s ms, awaiting streams %s",
-                    nodeId, request.path("ageMillis"), request.path("awaitedStreams"));
+                    user.node(),
+                    request.ageMillis(),
+                    Json.encode(request.awaitedStreams()).toUtf8());
         }
     }
 
-    private static void printConnection(String nodeId, JsonNode connection) {
+    private static void printConnection(NodeId nodeId, UserInspection.Connection connection) {
         printLine(
                 "%s: client %s over %s, rule set %s, stream %s",
                 nodeId,
-                connection.path("clientId"),
-                connection.path("transport").asText(),
-                connection.path("ruleSet").asText(),
-                connection.path("stream").asText("none"));
+                Json.encode(connection.clientId()).toUtf8(),
+                connection.transport(),
+                connection.ruleSet(),
+                Objects.toString(connection.stream(), "none"));
         printLine(
                 "  checkpoint %s, sent %s ms earlier; the stream is at %s",
-                connection.path("checkpointId"),
-                connection.path("checkpointAgeMillis"),
-                connection.path("streamCheckpointId"));
-        REQUEST_FIELDS.forEach((field, label) -> {
-            String text = connection.path("request").path(field).asText();
-            if (!text.isEmpty()) {
-                printLine("  %s: %s", label, text);
-            }
-        });
+                connection.checkpointId(), connection.checkpointAgeMillis(), connection.streamCheckpointId());
+        UserInspection.Request request = connection.request();
+        if (request != null) {
+            printField("token claims", request.tokenClaims());
+            printField("parameters", request.parameters());
+            printField("subscriptions", request.subscriptions());
+            printField("unknown subscriptions", request.unknownSubscriptions());
+        }
+    }
+
+    private static void printField(String label, String text) {
+        if (!text.isEmpty()) {
+            printLine("  %s: %s", label, text);
+        }
     }
 
     @FormatMethod

@@ -1,9 +1,10 @@
 package io.sentinelsync.cli;
 
-import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.AdminMessages.ResnapshotConfirmation;
+import io.sentinelsync.admin.AdminMessages.SourceMove;
+import io.sentinelsync.admin.AdminMessages.Takeover;
 import io.sentinelsync.cli.options.AdminOptions;
 import java.io.IOException;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,7 +26,7 @@ final class ClusterCommand {
                             description = "Proceeds although the owner is running, and ends its replication.")
                     boolean isForced)
             throws IOException {
-        admin.createClient().sendRequest("POST", AdminClient.formatPath("take-over"), Map.of("force", isForced));
+        admin.createClient().takeOverSource(new Takeover(isForced));
         System.out.println("This cluster now owns the source. `status` shows the snapshots.");
     }
 
@@ -42,7 +43,8 @@ final class ClusterCommand {
                             description = "The new source, as `status` prints it.")
                     String target)
             throws IOException {
-        sendSourceCommand(admin, "move", Map.of("to", target));
+        System.out.println(
+                admin.createClient().moveSource(new SourceMove(target)).message());
     }
 
     @Command(
@@ -53,14 +55,8 @@ final class ClusterCommand {
             @Mixin AdminOptions admin,
             @Option(names = "--database", paramLabel = "NAME", required = true) String database)
             throws IOException {
-        sendSourceCommand(admin, "confirm-resnapshot", Map.of("database", database));
-    }
-
-    private static void sendSourceCommand(AdminOptions admin, String action, Map<String, String> body)
-            throws IOException {
         System.out.println(admin.createClient()
-                .sendRequest("POST", AdminClient.formatPath("source", action), body)
-                .path("message")
-                .asText());
+                .confirmResnapshot(new ResnapshotConfirmation(database))
+                .message());
     }
 }

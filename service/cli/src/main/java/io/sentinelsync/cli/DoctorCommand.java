@@ -1,10 +1,9 @@
 package io.sentinelsync.cli;
 
-import io.sentinelsync.admin.ClusterDirectory;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.cli.options.InputFiles;
 import io.sentinelsync.cli.status.TextTable;
 import io.sentinelsync.cluster.metadata.Role;
-import io.sentinelsync.core.NodeId;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.server.config.NodeConfig;
 import io.sentinelsync.source.CollectionFilter;
@@ -51,7 +50,13 @@ final class DoctorCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Path configFile = target.directory == null
                 ? target.configFile
-                : new ClusterDirectory(target.directory).getConfigFile(new NodeId("node-1"));
+                : target.directory
+                        .resolve(ClusterDescriptor.readFromDirectory(target.directory)
+                                .nodes()
+                                .get(0)
+                                .id()
+                                .value())
+                        .resolve(ClusterDescriptor.CONFIG_FILE_NAME);
         NodeConfig config = NodeConfig.readFile(configFile, System.getenv());
         List<Finding> findings = new ArrayList<>();
         findings.add(new Finding("config", Severity.OK, configFile + " is valid.", ""));

@@ -3,7 +3,7 @@ package io.sentinelsync.cli;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
-import io.sentinelsync.admin.ClusterDirectory;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.cli.rules.RulesCommand;
 import io.sentinelsync.cli.status.StatusCommand;
 import io.sentinelsync.core.Futures;
@@ -48,7 +48,7 @@ public final class Main {
         // move.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        Long parentPid = Long.getLong(ClusterDirectory.PARENT_PID_PROPERTY);
+        Long parentPid = Long.getLong(ClusterDescriptor.PARENT_PID_PROPERTY);
         if (parentPid != null) {
             Runnable halt = () -> Runtime.getRuntime().halt(1);
             ProcessHandle.of(parentPid)

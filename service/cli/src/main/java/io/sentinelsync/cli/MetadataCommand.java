@@ -1,6 +1,6 @@
 package io.sentinelsync.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.core.Json;
 import java.io.IOException;
@@ -14,9 +14,7 @@ import picocli.CommandLine.Parameters;
 final class MetadataCommand {
     @Command(name = "export", description = "Writes the rule sets and the sentinel's counter range to FILE.")
     void exportMetadata(@Mixin AdminOptions admin, @Parameters(paramLabel = "FILE") Path file) throws IOException {
-        Files.writeString(
-                file,
-                admin.createClient().sendRequest("GET", "/admin/metadata", null).toPrettyString() + "\n");
+        Files.writeString(file, admin.createClient().exportMetadata().toPrettyString() + "\n");
     }
 
     @Command(
@@ -24,9 +22,9 @@ final class MetadataCommand {
             description =
                     "Takes over the source from a stopped cluster, and deploys the rule sets of FILE that this cluster lacks, with checkpoints above those of the old cluster.")
     void restoreMetadata(@Mixin AdminOptions admin, @Parameters(paramLabel = "FILE") Path file) throws IOException {
-        JsonNode result = admin.createClient()
-                .sendRequest("PUT", "/admin/metadata", Json.MAPPER.readTree(Files.readAllBytes(file)));
+        RestoreResult result = admin.createClient().restoreMetadata(Json.MAPPER.readTree(Files.readAllBytes(file)));
         System.out.printf(
-                "Restored the rule sets %s. `status` shows their snapshots.%n", result.path("restoredRuleSets"));
+                "Restored the rule sets %s. `status` shows their snapshots.%n",
+                Json.encode(result.restoredRuleSets()).toUtf8());
     }
 }

@@ -7,6 +7,7 @@ import ch.qos.logback.core.OutputStreamAppender;
 import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.control.status.ClusterStatus;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.server.ServiceNode;
@@ -84,7 +85,7 @@ final class NodeCommand implements Callable<Integer> {
     void drainNode(
             @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
             throws IOException {
-        admin.createClient().sendRequest("POST", AdminClient.formatPath("nodes", nodeId, "drain"), null);
+        admin.createClient().controlNode(nodeId, "drain");
         System.out.printf("Draining %s. `node activate --node %s` returns it to service.%n", nodeId, nodeId);
     }
 
@@ -92,7 +93,7 @@ final class NodeCommand implements Callable<Integer> {
     void activateNode(
             @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
             throws IOException {
-        admin.createClient().sendRequest("POST", AdminClient.formatPath("nodes", nodeId, "activate"), null);
+        admin.createClient().controlNode(nodeId, "activate");
         System.out.printf("Returned %s to service.%n", nodeId);
     }
 
@@ -103,13 +104,13 @@ final class NodeCommand implements Callable<Integer> {
             @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
             throws IOException {
         AdminClient client = admin.createClient();
-        client.sendRequest("POST", AdminClient.formatPath("nodes", nodeId, "remove"), null);
+        client.controlNode(nodeId, "remove");
         System.out.printf("Moving the data of %s. This continues if you interrupt the command.%n", nodeId);
         client.waitForStatus(
+                ClusterStatus.class,
                 Duration.ofDays(1),
-                status -> status.path("nodes")
-                        .valueStream()
-                        .noneMatch(node -> node.path("id").asText().equals(nodeId)));
+                status -> status.nodes().stream()
+                        .noneMatch(node -> node.id().value().equals(nodeId)));
     }
 
     /** After an error, such as a thread that cannot start, the node would answer heartbeats without doing its work. */

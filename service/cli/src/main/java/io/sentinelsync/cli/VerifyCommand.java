@@ -3,9 +3,9 @@ package io.sentinelsync.cli;
 import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.cli.options.StreamOptions;
 import io.sentinelsync.control.verify.VerificationReport;
+import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.Json;
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,14 +30,11 @@ final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         AdminClient client = stream.createClient().selectLiveNode();
-        VerificationReport report = Json.MAPPER.treeToValue(
-                client.sendRequest("POST", stream.formatPath(client, "verify"), Map.of("replicasOnly", replicasOnly)),
-                VerificationReport.class);
+        VerificationReport report =
+                client.startVerification(stream.resolveStream(client), new VerificationService.Options(replicasOnly));
         while (report.state() == VerificationReport.State.RUNNING) {
             Thread.sleep(POLL_MILLIS);
-            report = Json.MAPPER.treeToValue(
-                    client.sendRequest("GET", AdminClient.formatPath("verifications", report.id()), null),
-                    VerificationReport.class);
+            report = client.fetchVerification(report.id());
         }
         if (printsJson) {
             System.out.println(Json.encode(report).toUtf8());

@@ -34,15 +34,15 @@ class ArchitectureTest {
             .put("storage", "rpc raft rocksdb cluster stream")
             .put("gateway", "rpc rocksdb rules cluster stream sentinel storage")
             .put("control", "rpc raft rocksdb rules source cluster stream sentinel ingest replicator storage gateway")
-            .put("admin", "")
+            .put("admin", "cluster control")
             .put(
                     "server",
-                    "rpc raft rocksdb rules source cluster stream sentinel ingest replicator storage gateway control")
-            .put("cli", "rpc rules source cluster gateway control admin server raft ingest")
+                    "rpc raft rocksdb rules source cluster stream sentinel ingest replicator storage gateway control admin")
+            .put("cli", "rpc rules source cluster gateway control admin server raft ingest stream replicator")
             .put("simulator", "rpc raft rocksdb source")
-            .put("localcluster", "raft admin simulator")
+            .put("localcluster", "raft stream replicator control admin simulator")
             .put("bench", "rpc raft stream admin simulator localcluster")
-            .put("commands", "rules source cli simulator localcluster bench admin")
+            .put("commands", "rules source cli simulator localcluster bench admin replicator control")
             .buildOrThrow();
 
     private static final JavaClasses CLASSES = new ClassFileImporter()

@@ -3,7 +3,7 @@ package io.sentinelsync.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sentinelsync.admin.ClusterDirectory;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.cli.Main;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +20,7 @@ public record CommandResult(int exitCode, String output) {
                 "-XX:ActiveProcessorCount=2",
                 "-D%s=%d"
                         .formatted(
-                                ClusterDirectory.PARENT_PID_PROPERTY,
+                                ClusterDescriptor.PARENT_PID_PROPERTY,
                                 ProcessHandle.current().pid()),
                 Main.class.getName());
         builder.command().addAll(List.of(arguments.split(" ")));

@@ -22,12 +22,12 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
-import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.ClusterDescriptor;
+import io.sentinelsync.admin.ClusterDescriptor.ServiceNode;
 import io.sentinelsync.bench.balancer.LoadBalancer;
 import io.sentinelsync.integration.fault.PrometheusServer;
 import io.sentinelsync.integration.sdk.SdkTablet;
-import io.sentinelsync.localcluster.ClusterDescriptor;
-import io.sentinelsync.localcluster.ClusterDescriptor.ServiceNode;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.rpc.TlsFiles;
 import io.sentinelsync.source.MongoServer;
 import java.io.IOException;
@@ -90,7 +90,7 @@ class InstallationIT {
     private ECKey signingKey;
     private MongoCollection<Document> parts;
     private InstalledCluster cluster;
-    private AdminClient admin;
+    private JsonAdminClient admin;
     private HttpClient client;
     private LoadBalancer loadBalancer;
 
@@ -116,7 +116,7 @@ class InstallationIT {
             adminRelays.add(relay);
             relayedNodes.add(new ServiceNode(node.id(), 0, "", node.syncUrl(), "https://127.0.0.1:" + relay.getPort()));
         }
-        admin = descriptor.createAdminClient();
+        admin = new JsonAdminClient(descriptor);
         client = HttpClient.newBuilder()
                 .sslContext(descriptor.createAdminTlsContext())
                 .build();
@@ -302,7 +302,7 @@ class InstallationIT {
     @Test
     void refusesCommandWithReadOnlyToken() {
         ClusterDescriptor descriptor = cluster.getDescriptor();
-        var viewer = new AdminClient(
+        var viewer = new JsonAdminClient(
                 List.of(URI.create(descriptor.nodes().get(0).adminUrl())),
                 InstalledCluster.READ_ONLY_TOKEN,
                 descriptor.createAdminTlsContext());

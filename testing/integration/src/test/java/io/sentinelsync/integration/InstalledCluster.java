@@ -3,11 +3,10 @@ package io.sentinelsync.integration;
 import static io.sentinelsync.integration.CommandResult.runProcess;
 
 import io.sentinelsync.admin.CertificateAuthority;
-import io.sentinelsync.admin.ClusterDirectory;
+import io.sentinelsync.admin.ClusterDescriptor;
+import io.sentinelsync.admin.ClusterDescriptor.ServiceNode;
 import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.localcluster.ClusterDescriptor;
-import io.sentinelsync.localcluster.ClusterDescriptor.ServiceNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +51,7 @@ final class InstalledCluster implements AutoCloseable {
                 "JAVA_OPTS",
                 "-Xmx1g -XX:ActiveProcessorCount=2 -D%s=%d"
                         .formatted(
-                                ClusterDirectory.PARENT_PID_PROPERTY,
+                                ClusterDescriptor.PARENT_PID_PROPERTY,
                                 ProcessHandle.current().pid()));
 
         List<String> clusterAddresses =

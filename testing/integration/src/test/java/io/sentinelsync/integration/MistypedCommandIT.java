@@ -235,8 +235,7 @@ class MistypedCommandIT {
     }
 
     private String issueToken(String audience) {
-        return cluster.getDescriptor()
-                .createTokenIssuer()
+        return new TokenIssuer(cluster.getDescriptor().signingKey())
                 .issueToken("ana", audience, Map.of("technician", "ana"), TokenIssuer.DEFAULT_LIFETIME);
     }
 

@@ -1,6 +1,6 @@
 package io.sentinelsync.integration;
 
-import io.sentinelsync.localcluster.ClusterDescriptor;
+import io.sentinelsync.admin.ClusterDescriptor;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

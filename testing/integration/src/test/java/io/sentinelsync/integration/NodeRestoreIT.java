@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
-import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.bench.fault.DiskFaults;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
@@ -18,6 +17,8 @@ import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.sdk.FieldOpsExample;
 import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.localcluster.Descriptors;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.simulator.Fault;
 import java.io.IOException;
 import java.net.URI;
@@ -47,7 +48,7 @@ class NodeRestoreIT extends ExampleClusterFixture {
         Path backup = directory.resolve("backup");
         cluster.killNode(FOUNDER);
         DiskFaults.copyDirectory(cluster.getDataDirectory(FOUNDER), backup);
-        cluster.getDescriptor().createSimulatorControl().injectFault(new Fault.CreateBackup());
+        Descriptors.createSimulatorControl(cluster.getDescriptor()).injectFault(new Fault.CreateBackup());
         startFounder();
         writeTitles("open", "closed");
         // The second history's writes must get IDs below the client's position, so that it does not download them.
@@ -65,7 +66,7 @@ class NodeRestoreIT extends ExampleClusterFixture {
         cluster.killNode(FOUNDER);
         Directories.deleteIfExists(cluster.getDataDirectory(FOUNDER));
         Files.move(backup, cluster.getDataDirectory(FOUNDER));
-        cluster.getDescriptor().createSimulatorControl().injectFault(new Fault.RestoreBackup(true));
+        Descriptors.createSimulatorControl(cluster.getDescriptor()).injectFault(new Fault.RestoreBackup(true));
         startFounder();
         writeTitles("closed", "open");
         requestCheckpoints(300);
@@ -131,7 +132,7 @@ class NodeRestoreIT extends ExampleClusterFixture {
         MetadataSnapshot metadata =
                 MetadataBackup.parseExport(Json.encode(cluster.getAdmin().sendRequest("GET", "/admin/metadata", null)));
         return cluster.isServing(status)
-                && AdminClient.hasRecovered(status)
+                && JsonAdminClient.hasRecovered(status)
                 && metadata.get(MetadataPlacement.KEY).orElseThrow().members().size() == 3
                 && metadata.list(StreamPlacement.TABLE).get(0).members().size() == 3
                 && status.at("/storage/movingPartitionCount").asInt(-1) == 0;

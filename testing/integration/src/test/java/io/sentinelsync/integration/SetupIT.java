@@ -107,8 +107,7 @@ class SetupIT extends ExampleClusterFixture {
     }
 
     private String issueToken(String audience, String region) {
-        return cluster.getDescriptor()
-                .createTokenIssuer()
+        return new TokenIssuer(cluster.getDescriptor().signingKey())
                 .issueToken(
                         "ana",
                         audience,

@@ -2,11 +2,11 @@ package io.sentinelsync.commands;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.cli.options.InputFiles;
+import io.sentinelsync.control.status.ClusterStatus;
 import io.sentinelsync.core.FreePorts;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.rules.SyncRules;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -167,14 +168,22 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     /** Waits as long as a snapshot makes progress. */
     private static void waitUntilServing(LocalCluster cluster) {
-        JsonNode status = cluster.getAdmin().getStatus();
+        ClusterStatus status = cluster.getAdmin().fetchStatus();
         while (!cluster.isServing(status)) {
-            List<JsonNode> progress = status.findValues("scannedBytes");
+            List<Long> progress = listScannedBytes(status);
             status = cluster.getAdmin()
                     .waitForStatus(
+                            ClusterStatus.class,
                             STALL_TIMEOUT,
                             next -> cluster.isServing(next)
-                                    || !next.findValues("scannedBytes").equals(progress));
+                                    || !listScannedBytes(next).equals(progress));
         }
+    }
+
+    private static List<Long> listScannedBytes(ClusterStatus status) {
+        return status.streams().stream()
+                .flatMap(stream -> Stream.ofNullable(stream.status().snapshot()))
+                .map(snapshot -> snapshot.scannedBytes())
+                .toList();
     }
 }

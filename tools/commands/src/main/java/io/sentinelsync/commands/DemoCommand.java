@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.BenchListener;
 import io.sentinelsync.bench.report.Report;
 import io.sentinelsync.bench.run.BenchSettings;
@@ -11,7 +12,6 @@ import io.sentinelsync.bench.run.Benchmark;
 import io.sentinelsync.bench.workload.Overrides;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.core.Directories;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import io.sentinelsync.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;

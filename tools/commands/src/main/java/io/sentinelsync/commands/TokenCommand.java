@@ -3,6 +3,7 @@ package io.sentinelsync.commands;
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.localcluster.LocalCluster;
+import io.sentinelsync.localcluster.TokenIssuer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,10 +43,9 @@ final class TokenCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Map<String, Object> extraClaims = Json.MAPPER.readValue(claims, new TypeReference<>() {});
-        System.out.println(LocalCluster.open(directory)
-                .getDescriptor()
-                .createTokenIssuer()
-                .issueToken(userId, audience, extraClaims, lifetime));
+        System.out.println(
+                new TokenIssuer(LocalCluster.open(directory).getDescriptor().signingKey())
+                        .issueToken(userId, audience, extraClaims, lifetime));
         return 0;
     }
 }

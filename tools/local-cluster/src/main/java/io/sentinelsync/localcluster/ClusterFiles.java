@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sentinelsync.admin.CertificateAuthority;
+import io.sentinelsync.admin.ClusterDescriptor;
+import io.sentinelsync.admin.ClusterDescriptor.ServiceNode;
+import io.sentinelsync.admin.ClusterDescriptor.SourceNode;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.localcluster.ClusterDescriptor.ServiceNode;
-import io.sentinelsync.localcluster.ClusterDescriptor.SourceNode;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.simulator.SimulatorConfig;
 import io.sentinelsync.simulator.SourceBehavior;
@@ -130,7 +131,7 @@ public final class ClusterFiles {
                         settings.baseData,
                         settings.recordedFields),
                 settings.sourceOptions.apply(index));
-        return new SourceNode(0, dataDirectory, node);
+        return Descriptors.describeSourceNode(dataDirectory, node);
     }
 
     private static ClusterDescriptor createServiceNode(
@@ -186,13 +187,15 @@ public final class ClusterFiles {
 
     /** Returns {@code cluster} with the service node that {@code config} describes. */
     public static ClusterDescriptor addToDescriptor(ClusterDescriptor cluster, ObjectNode config) {
-        return cluster.withNode(new ServiceNode(
-                new NodeId(config.at("/node/id").asText()),
-                0,
-                config.at("/node/data_directory").asText(),
-                "http://" + config.at("/gateway/listen").asText(),
-                (config.at("/admin").has("tls") ? "https://" : "http://")
-                        + config.at("/admin/listen").asText()));
+        return Descriptors.addNode(
+                cluster,
+                new ServiceNode(
+                        new NodeId(config.at("/node/id").asText()),
+                        0,
+                        config.at("/node/data_directory").asText(),
+                        "http://" + config.at("/gateway/listen").asText(),
+                        (config.at("/admin").has("tls") ? "https://" : "http://")
+                                + config.at("/admin/listen").asText()));
     }
 
     /** Returns consecutive ports from {@code basePort} or, if that is 0, ports that are free on this machine. */

@@ -5,9 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.admin.LaunchError;
+import io.sentinelsync.control.status.ClusterStatus;
+import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.stream.StreamState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -28,12 +32,12 @@ public final class LocalCluster implements AutoCloseable {
     private final LocalClusterSettings settings;
     private final Path directory;
     private final boolean isDetached;
-    private volatile AdminClient admin;
+    private volatile JsonAdminClient admin;
 
     private LocalCluster(LocalClusterSettings settings, boolean isDetached) {
         this.settings = settings;
         this.isDetached = isDetached;
-        this.admin = ClusterDescriptor.readFromDirectory(settings.directory).createAdminClient();
+        this.admin = new JsonAdminClient(ClusterDescriptor.readFromDirectory(settings.directory));
         try {
             // Processes are recognized by their configuration path, so every spelling must give the same one.
             this.directory = settings.directory.toRealPath();
@@ -64,7 +68,7 @@ public final class LocalCluster implements AutoCloseable {
         return ClusterDescriptor.readFromDirectory(directory);
     }
 
-    public AdminClient getAdmin() {
+    public JsonAdminClient getAdmin() {
         return admin;
     }
 
@@ -98,7 +102,7 @@ public final class LocalCluster implements AutoCloseable {
             nodeIds.forEach(this::startNode);
             waitUntilJoined(nodeIds);
             if (!getDescriptor().sourceNodes().isEmpty()) {
-                getDescriptor().createSimulatorControl().waitUntilReady();
+                Descriptors.createSimulatorControl(getDescriptor()).waitUntilReady();
             }
             return this;
         } catch (RuntimeException e) {
@@ -116,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
                             "node=%s is already running as pid=%s.",
                             nodeId,
                             process.pid()));
-            return descriptor.withPid(nodeId, getProcess(nodeId).startProcess(isDetached));
+            return Descriptors.replacePid(descriptor, nodeId, getProcess(nodeId).startProcess(isDetached));
         });
     }
 
@@ -125,7 +129,7 @@ public final class LocalCluster implements AutoCloseable {
         ClusterDescriptor descriptor =
                 ClusterFiles.updateDescriptor(directory, current -> ClusterFiles.addServiceNode(settings, current));
         NodeId nodeId = descriptor.nodes().get(descriptor.nodes().size() - 1).id();
-        admin = descriptor.createAdminClient();
+        admin = new JsonAdminClient(descriptor);
         startNode(nodeId);
         return nodeId;
     }
@@ -168,19 +172,21 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every stream is streaming and every running node is ready. */
     public void waitUntilServing(Duration timeout) {
-        admin.waitForStatus(timeout, this::isServing);
+        admin.waitForStatus(ClusterStatus.class, timeout, this::isServing);
     }
 
     public boolean isServing(JsonNode status) {
-        return status.path("streams")
-                        .valueStream()
-                        .allMatch(stream -> stream.path("state").asText().equals("streaming")
-                                && stream.path("checkpointId").asLong() > 0)
-                && status.path("nodes")
-                        .valueStream()
-                        .allMatch(node -> node.path("ready").asBoolean()
-                                || findProcess(new NodeId(node.path("id").asText()))
-                                        .isEmpty());
+        return isServing(Json.MAPPER.convertValue(status, ClusterStatus.class));
+    }
+
+    public boolean isServing(ClusterStatus status) {
+        return status.streams().stream()
+                        .allMatch(stream -> stream.status().state() == StreamState.STREAMING
+                                && stream.status().checkpointId() > 0)
+                && status.nodes().stream()
+                        .allMatch(
+                                node -> (node.report() != null && node.report().ready())
+                                        || findProcess(node.id()).isEmpty());
     }
 
     /** Sends SIGKILL and waits for the exit. Does nothing to a stopped node. */

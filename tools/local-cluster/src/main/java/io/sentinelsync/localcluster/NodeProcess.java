@@ -3,7 +3,7 @@ package io.sentinelsync.localcluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.admin.ClusterDirectory;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
 import java.io.IOException;
@@ -23,7 +23,7 @@ record NodeProcess(Path directory) {
     private record Launch(String subcommand, ProcessOptions options) {}
 
     Path getConfigFile() {
-        return directory.resolve(ClusterDirectory.CONFIG_FILE_NAME);
+        return directory.resolve(ClusterDescriptor.CONFIG_FILE_NAME);
     }
 
     Path getDataDirectory() {
@@ -51,7 +51,7 @@ record NodeProcess(Path directory) {
             if (!isDetached) {
                 command.add("-D%s=%d"
                         .formatted(
-                                ClusterDirectory.PARENT_PID_PROPERTY,
+                                ClusterDescriptor.PARENT_PID_PROPERTY,
                                 ProcessHandle.current().pid()));
             }
             command.addAll(List.of(

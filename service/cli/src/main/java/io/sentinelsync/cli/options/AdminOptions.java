@@ -2,14 +2,12 @@ package io.sentinelsync.cli.options;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.sentinelsync.admin.AdminClient;
-import io.sentinelsync.admin.ClusterDirectory;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.core.Urls;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +44,7 @@ public final class AdminOptions {
 
     public AdminClient createClient() throws IOException {
         if (directory != null) {
-            return new ClusterDirectory(directory).createAdminClient();
+            return new AdminClient(ClusterDescriptor.readFromDirectory(directory));
         }
         String token = System.getenv(TOKEN_VARIABLE);
         checkArgument(urls != null, "Give --directory for a local cluster, or --url.");
@@ -55,14 +53,6 @@ public final class AdminOptions {
                 "--url has an http URL beyond loopback, to which the admin token would travel in plain text. Use https, or add --allow-plain-text if the network encrypts the traffic.");
         checkArgument(token != null, "Set the environment variable %s to the value of admin.token.", TOKEN_VARIABLE);
         return new AdminClient(
-                urls,
-                token,
-                authority == null
-                        ? null
-                        : ((JdkSslContext) SslContextBuilder.forClient()
-                                        .sslProvider(SslProvider.JDK)
-                                        .trustManager(authority.toFile())
-                                        .build())
-                                .context());
+                urls, token, AdminClient.createTlsContext(authority == null ? null : Files.readString(authority)));
     }
 }

@@ -3,6 +3,7 @@ package io.sentinelsync.cli.options;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.control.status.ClusterStatus.StreamView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,8 @@ public final class RuleSetNames {
         if (name != null) {
             return name;
         }
-        List<String> names = client.getStatus()
-                .path("streams")
-                .valueStream()
-                .map(stream -> stream.path("ruleSet").asText())
+        List<String> names = client.fetchStatus().streams().stream()
+                .map(StreamView::ruleSet)
                 .distinct()
                 .toList();
         checkArgument(

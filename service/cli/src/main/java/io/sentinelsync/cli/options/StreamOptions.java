@@ -1,5 +1,7 @@
 package io.sentinelsync.cli.options;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.sentinelsync.admin.AdminClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +24,16 @@ public final class StreamOptions {
         return admin.createClient();
     }
 
-    public String formatPath(AdminClient client, String command) {
-        return AdminClient.formatPath(
-                "streams", RuleSetNames.resolveName(client, stream, "a stream ID or a rule set's name"), command);
+    public String resolveStream(AdminClient client) {
+        return RuleSetNames.resolveName(client, stream, "a stream ID or a rule set's name");
     }
 
     /** Sends {@code command} and prints what it changed. */
     public void sendCommand(String command) throws IOException {
         AdminClient client = createClient();
-        String path = formatPath(client, command);
-        // A node of an earlier release sends no message.
-        System.out.println(
-                client.sendRequest("POST", path, null).path("message").asText("Applied " + path + "."));
+        String name = resolveStream(client);
+        System.out.println(requireNonNullElse(
+                client.controlStream(name, command).message(),
+                "Applied " + AdminClient.formatPath("streams", name, command) + "."));
     }
 }

@@ -1,12 +1,14 @@
 package io.sentinelsync.cli.rules;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static java.util.Objects.requireNonNullElse;
+
 import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.cli.options.RuleSetNames;
 import io.sentinelsync.cli.status.TextTable;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.MigrationCommand;
+import io.sentinelsync.control.migration.RuleSets.CommandResult;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +56,10 @@ public final class RulesCommand {
             throws IOException {
         AdminClient client = admin.createClient();
         String name = resolveRuleSet(client, ruleSet);
-        JsonNode result = client.sendRequest(
-                "POST",
-                AdminClient.formatPath("rule-sets", name, "migration"),
-                new MigrationCommand(action, percent, convertToSeconds(migrationTime)),
-                AdminClient.DEPLOYMENT_TIMEOUT);
-        // A node of an earlier release sends no message.
-        System.out.println(result.path("message").asText("Rule set %s: Applied %s.".formatted(name, action)));
-        return printOutcome(result);
+        CommandResult result =
+                client.controlMigration(name, new MigrationCommand(action, percent, convertToSeconds(migrationTime)));
+        System.out.println(requireNonNullElse(result.message(), "Rule set %s: Applied %s.".formatted(name, action)));
+        return printOutcome(result.holdReason(), result.nextStep());
     }
 
     @Command(name = "delete", description = "Deletes a rule set and frees its storage. Its tablets can no longer sync.")
@@ -77,15 +75,14 @@ public final class RulesCommand {
         return RuleSetNames.resolveName(client, ruleSet, "--rule-set NAME");
     }
 
-    /** Prints the hold or else the next step in {@code result}, a response or a migration's status, and returns the exit status. */
-    static int printOutcome(JsonNode result) {
-        if (result.hasNonNull("holdReason")) {
-            System.err.println(ServerError.DEPLOYMENT_HELD + ": "
-                    + TextTable.escapeControls(result.path("holdReason").asText()));
+    /** Prints {@code holdReason} or else {@code nextStep}, and returns the exit status. */
+    static int printOutcome(@Nullable String holdReason, @Nullable String nextStep) {
+        if (holdReason != null) {
+            System.err.println(ServerError.DEPLOYMENT_HELD + ": " + TextTable.escapeControls(holdReason));
             return 1;
         }
-        if (result.hasNonNull("nextStep")) {
-            System.out.println("Next: " + result.path("nextStep").asText());
+        if (nextStep != null) {
+            System.out.println("Next: " + nextStep);
         }
         return 0;
     }

@@ -1,19 +1,23 @@
 package io.sentinelsync.cli.rules;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.cli.options.InputFiles;
 import io.sentinelsync.cli.status.StatusCommand;
+import io.sentinelsync.cli.status.TextTable;
 import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.migration.DeploymentPlan;
 import io.sentinelsync.control.migration.RuleSets;
-import io.sentinelsync.core.Json;
+import io.sentinelsync.control.status.ClusterStatus;
+import io.sentinelsync.control.status.ClusterStatus.StreamView;
+import io.sentinelsync.control.status.MigrationView;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.stream.StreamState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -101,11 +105,10 @@ final class RulesDeployCommand implements Callable<Integer> {
                 migrates);
         String name = RulesCommand.resolveRuleSet(client, ruleSet);
         try {
-            JsonNode plan = client.sendRequest(
-                    "POST", AdminClient.formatPath("rule-sets", name, "plan"), request, AdminClient.DEPLOYMENT_TIMEOUT);
-            PlanFormat.formatPlan(plan).forEach(System.out::println);
+            DeploymentPlan plan = client.planDeployment(name, request);
+            printPlan(plan);
             if (isDryRun) {
-                return RulesCommand.printOutcome(plan);
+                return RulesCommand.printOutcome(plan.holdReason(), null);
             }
         } catch (ServiceException e) {
             // A node of an earlier release has no plans, and always migrates.
@@ -113,60 +116,81 @@ final class RulesDeployCommand implements Callable<Integer> {
                 throw e;
             }
         }
-        JsonNode result = client.sendRequest(
-                "PUT", AdminClient.formatPath("rule-sets", name), request, AdminClient.DEPLOYMENT_TIMEOUT);
-        result.path("warnings").forEach(warning -> System.err.println("warning: " + warning.asText()));
-        boolean isChanged = result.path("changed").asBoolean();
+        RuleSets.DeployResult result = client.deployRules(name, request);
+        result.warnings().forEach(warning -> System.err.println("warning: " + warning));
         System.out.printf(
                 "%s: rule set %s, version %s, stream %s%n",
-                result.hasNonNull("holdReason") ? "Held" : isChanged ? "Deployed" : "Unchanged",
+                result.holdReason() != null ? "Held" : result.changed() ? "Deployed" : "Unchanged",
                 name,
-                result.path("version"),
-                result.path("streamId").asText());
-        if (isChanged && result.hasNonNull("message")) {
-            System.out.println(result.path("message").asText());
+                result.version(),
+                result.streamId());
+        if (result.changed() && result.message() != null) {
+            System.out.println(result.message());
         }
-        int exitStatus = RulesCommand.printOutcome(result);
-        // A node of an earlier release does not send streamCreated.
-        boolean hasProgress = result.path("streamCreated").asBoolean(isChanged)
-                || result.path("inPlace").asBoolean();
+        int exitStatus = RulesCommand.printOutcome(result.holdReason(), result.nextStep());
+        boolean hasProgress = result.message() == null ? result.changed() : result.streamCreated() || result.inPlace();
         return exitStatus == 0 && hasProgress && !returnsAtOnce
-                ? printProgress(
-                        client, result.path("streamId"), result.path("version").asInt())
+                ? printProgress(client, result.streamId(), result.version())
                 : exitStatus;
     }
 
+    private static void printPlan(DeploymentPlan plan) {
+        System.out.println(TextTable.escapeControls(
+                "Plan: %s. %s".formatted(String.valueOf(plan.method()).replace('-', ' '), plan.reason())));
+        DeploymentPlan.Estimate estimate = plan.estimate();
+        if (estimate != null) {
+            printTables("kept", estimate.keptTables());
+            printTables("added", estimate.addedTables());
+            printTables("changed", estimate.changedTables());
+            printTables("removed", estimate.removedTables());
+            System.out.printf(
+                    "  Estimated bytes: %,d to scan, %,d to send%n", estimate.scanBytes(), estimate.sendBytes());
+        }
+    }
+
+    private static void printTables(String kind, List<String> tables) {
+        if (!tables.isEmpty()) {
+            System.out.printf("  Tables %s: %s%n", kind, TextTable.escapeControls(String.join(", ", tables)));
+        }
+    }
+
     /** Follows the stream until it serves {@code version} to its target share of users. Interrupting this does not affect the migration. */
-    private static int printProgress(AdminClient client, JsonNode streamId, int version) throws InterruptedException {
+    private static int printProgress(AdminClient client, StreamId streamId, int version) throws InterruptedException {
         String lastLine = "";
         for (int stalledPolls = 0; stalledPolls < MAX_STALLED_POLLS; Thread.sleep(POLL_INTERVAL_MILLIS)) {
-            JsonNode streams =
-                    client.waitForStatus(Duration.ofMinutes(1), status -> true).path("streams");
-            Optional<JsonNode> found = streams.valueStream()
-                    .filter(stream -> stream.path("id").equals(streamId))
-                    .findFirst();
-            if (found.isEmpty() && !streams.findValues("queuedStream").contains(streamId)) {
+            List<StreamView> streams = client.waitForStatus(ClusterStatus.class, Duration.ofMinutes(1), status -> true)
+                    .streams();
+            StreamView stream = streams.stream()
+                    .filter(view -> view.status().id().equals(streamId))
+                    .findFirst()
+                    .orElse(null);
+            if (stream == null
+                    && streams.stream()
+                            .map(StreamView::migration)
+                            .noneMatch(migration -> migration != null && streamId.equals(migration.queuedStream()))) {
                 System.err.println("The deployment was aborted or replaced.");
                 return 1;
             }
-            JsonNode stream = found.orElseGet(Json.MAPPER::createObjectNode);
-            if (stream.path("migration").hasNonNull("holdReason")) {
-                return RulesCommand.printOutcome(stream.path("migration"));
+            MigrationView migration = stream == null ? null : stream.migration();
+            if (migration != null && migration.holdReason() != null) {
+                return RulesCommand.printOutcome(migration.holdReason(), null);
             }
-            String state = stream.path("state").asText("waiting for the previous migration");
-            String line = state + " "
-                    + (state.equals("stalled") ? stream.path("reason").asText() : StatusCommand.formatProgress(stream));
-            stalledPolls = state.equals("stalled") ? stalledPolls + 1 : 0;
-            boolean isElecting = stream.path("reasonCode").asText().equals("STREAM_UNAVAILABLE")
+            stalledPolls = stream != null && stream.status().state() == StreamState.STALLED ? stalledPolls + 1 : 0;
+            String line = stream == null
+                    ? "waiting for the previous migration"
+                    : stream.status().state() + " "
+                            + (stalledPolls > 0 ? stream.status().reason() : StatusCommand.formatProgress(stream));
+            boolean isElecting = stream != null
+                    && stream.status().reasonCode().equals("STREAM_UNAVAILABLE")
                     && stalledPolls <= MAX_ELECTION_POLLS;
             if (!isElecting && !line.equals(lastLine)) {
                 System.out.println(line);
                 lastLine = line;
             }
-            if (state.equals("streaming")
-                    && stream.path("version").asInt() >= version
-                    && stream.path("percent").asDouble()
-                            >= stream.at("/migration/targetPercent").asDouble()) {
+            if (stream != null
+                    && stream.status().state() == StreamState.STREAMING
+                    && stream.version() >= version
+                    && (migration == null || stream.percent() >= migration.targetPercent())) {
                 return 0;
             }
         }

@@ -8,7 +8,7 @@ import com.google.common.primitives.Booleans;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import io.sentinelsync.admin.ClusterDirectory;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.cli.options.InputFiles;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
@@ -98,9 +98,9 @@ public final class RulesExplainCommand implements Callable<Integer> {
                         && (documentId == null || documentFile == null),
                 "To explain a document, give --collection with either --id or --document.");
         if (directory != null) {
-            var cluster = new ClusterDirectory(directory);
-            sourceUri = cluster.getSourceUri();
-            database = cluster.getDatabase();
+            var cluster = ClusterDescriptor.readFromDirectory(directory);
+            sourceUri = cluster.sourceUri();
+            database = cluster.database();
         }
         SyncRules rules = InputFiles.compileRules(file, database);
         if (sourceUri == null) {

@@ -1,16 +1,30 @@
 package io.sentinelsync.cli.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.base.Ascii;
 import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.cli.options.AdminOptions;
+import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.control.status.ClusterStatus;
+import io.sentinelsync.control.status.ClusterStatus.Load;
+import io.sentinelsync.control.status.ClusterStatus.NodeView;
+import io.sentinelsync.control.status.ClusterStatus.SpoolView;
+import io.sentinelsync.control.status.ClusterStatus.StreamView;
+import io.sentinelsync.control.status.NodeReport;
+import io.sentinelsync.ingest.protocol.SpoolStatus;
+import io.sentinelsync.ingest.protocol.SpoolStatus.Backlog;
+import io.sentinelsync.replicator.StreamStatus;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,38 +44,36 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         AdminClient client = admin.createClient();
-        JsonNode status = client.getStatus();
         if (printsJson) {
-            System.out.println(status.toPrettyString());
+            System.out.println(client.fetchStatus(JsonNode.class).toPrettyString());
             return 0;
         }
-        System.out.println(formatHealth(status));
-        System.out.println(formatStreams(status.path("streams")));
-        System.out.print(formatNextSteps(status.path("streams")));
-        System.out.println(formatNodes(status.path("nodes")));
-        if (!status.path("spools").isEmpty()) {
-            System.out.println(formatSpools(status.path("spools")));
+        ClusterStatus status = client.fetchStatus();
+        printHealth(status);
+        printStreams(status.streams());
+        printNodes(status.nodes());
+        if (!status.spools().isEmpty()) {
+            printSpools(status.spools());
         }
-        System.out.printf("Feature level: %d.%n", status.path("featureLevel").asInt(1));
+        System.out.printf("Feature level: %s.%n", status.featureLevel());
+        Load load = requireNonNullElse(status.load(), new Load(Instant.EPOCH, 0, 0, null, null, 0));
         System.out.printf(
                 "Sentinel: %.0f writes/s. Confirmations: %.0f/s, p50 %s, p99 %s. Failed requests: %.0f/s.%n%n",
-                status.at("/load/sentinelWritesPerSecond").asDouble(),
-                status.at("/load/confirmationsPerSecond").asDouble(),
-                formatMillis(status.at("/load/confirmationP50Millis")),
-                formatMillis(status.at("/load/confirmationP99Millis")),
-                status.at("/load/failuresPerSecond").asDouble());
-        JsonNode events = client.sendRequest("GET", "/admin/events", null);
+                load.sentinelWritesPerSecond(),
+                load.confirmationsPerSecond(),
+                formatMillis(load.confirmationP50Millis()),
+                formatMillis(load.confirmationP99Millis()),
+                load.failuresPerSecond());
+        List<ClusterEvent> events = client.listEvents();
         var table = new TextTable("TIME", "NODE", "CODE", "STREAM", "MESSAGE");
-        events.valueStream()
+        events.stream()
                 .skip(Math.max(0, events.size() - eventCount))
                 .forEach(event -> table.addRow(
-                        Instant.parse(event.path("time").asText())
-                                .truncatedTo(ChronoUnit.SECONDS)
-                                .toString(),
-                        event.path("nodeId").asText(),
-                        event.path("code").asText(),
-                        event.path("streamId").asText("-"),
-                        event.path("message").asText()));
+                        event.time().truncatedTo(ChronoUnit.SECONDS),
+                        event.nodeId(),
+                        event.code(),
+                        event.streamId(),
+                        event.message()));
         System.out.print(table);
         if (events.size() > eventCount) {
             System.out.printf("Showing the last %d of %d events; see --events.%n", eventCount, events.size());
@@ -70,41 +82,40 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     /** Describes the snapshot or migration in the status of {@code stream}; empty if it has none. */
-    public static String formatProgress(JsonNode stream) {
-        JsonNode snapshot = stream.path("snapshot");
-        if (snapshot.isObject()) {
+    public static String formatProgress(StreamView stream) {
+        StreamStatus.SnapshotProgress snapshot = stream.status().snapshot();
+        if (snapshot != null) {
             return "%.0f%% scanned (%d MB), %s s left"
                     .formatted(
-                            100 * snapshot.path("fraction").asDouble(),
-                            snapshot.path("scannedBytes").asLong() / 1_000_000,
-                            snapshot.path("estimatedRemainingSeconds").asText("?"));
+                            100 * snapshot.fraction(),
+                            snapshot.scannedBytes() / 1_000_000,
+                            Objects.toString(snapshot.estimatedRemainingSeconds(), "?"));
         }
-        return stream.at("/migration/description").asText();
+        return stream.migration() == null ? "" : stream.migration().description();
     }
 
-    private static String formatHealth(JsonNode status) {
-        // A node of feature level 1 sends only the sentences.
-        Stream<String> lines = status.has("conditions")
-                ? status.path("conditions")
-                        .valueStream()
-                        .map(condition -> "%s %s: %s"
-                                .formatted(
-                                        condition.path("severity").asText(),
-                                        condition.path("code").asText(),
-                                        condition.path("message").asText()))
-                : status.path("problems").valueStream().map(JsonNode::asText);
-        String summary = switch (status.path("health").asText()) {
+    private static void printHealth(ClusterStatus status) {
+        String summary = switch (requireNonNullElse(status.health(), "")) {
             case "critical" -> "critical. Clients are affected.";
             case "warning" -> "warning. Redundancy is reduced, or something needs attention.";
             case "healthy" -> "healthy.";
             default -> "not reported by this node's release.";
         };
-        return "Health: " + summary + "\n"
-                + lines.map(line -> "! " + TextTable.escapeControls(line) + "\n")
-                        .collect(Collectors.joining());
+        System.out.println("Health: " + summary);
+        // A node of feature level 1 sends only the sentences.
+        Stream<String> lines = status.conditions().isEmpty()
+                ? status.problems().stream()
+                : status.conditions().stream()
+                        .map(condition -> "%s %s: %s"
+                                .formatted(
+                                        Ascii.toLowerCase(String.valueOf(condition.severity())),
+                                        Objects.toString(condition.code(), "(unknown code)"),
+                                        condition.message()));
+        lines.forEach(line -> System.out.println("! " + TextTable.escapeControls(line)));
+        System.out.println();
     }
 
-    private static TextTable formatStreams(JsonNode streams) {
+    private static void printStreams(List<StreamView> streams) {
         var table = new TextTable(
                 "STREAM",
                 "RULE SET",
@@ -118,87 +129,82 @@ public final class StatusCommand implements Callable<Integer> {
                 "RESUMABLE FOR",
                 "RESNAPSHOTS",
                 "PROGRESS");
-        for (JsonNode stream : streams) {
+        for (StreamView stream : streams) {
+            StreamStatus status = stream.status();
             table.addRow(
-                    stream.path("id").asText(),
-                    stream.path("ruleSet").asText(),
-                    stream.path("version").asText(),
-                    stream.path("role").asText(),
-                    stream.path("state").asText(),
-                    stream.path("leader").asText("-"),
-                    stream.path("checkpointId").asText(),
-                    formatMillis(stream.path("lagMillis")),
-                    formatInput(stream),
-                    formatSeconds(stream.path("resumableForSeconds")),
-                    stream.path("resnapshotCount").asText(),
+                    status.id(),
+                    stream.ruleSet(),
+                    stream.version(),
+                    stream.role(),
+                    status.state(),
+                    status.leader(),
+                    status.checkpointId(),
+                    formatMillis(stream.lagMillis()),
+                    status.leader() == null ? null : status.readsSpools() ? "spools" : "source",
+                    formatSeconds(stream.resumableForSeconds()),
+                    status.resnapshotCount(),
                     formatProgress(stream));
         }
-        return table;
+        System.out.println(table);
+        for (StreamView stream : streams) {
+            if (stream.migration() != null && stream.migration().nextStep() != null) {
+                System.out.printf(
+                        "Next for rule set %s: %s%n%n",
+                        stream.ruleSet(), stream.migration().nextStep());
+            }
+        }
     }
 
-    private static String formatNextSteps(JsonNode streams) {
-        return streams.valueStream()
-                .filter(stream -> stream.path("migration").hasNonNull("nextStep"))
-                .map(stream -> "Next for rule set %s: %s%n%n"
-                        .formatted(
-                                stream.path("ruleSet").asText(),
-                                stream.at("/migration/nextStep").asText()))
-                .collect(Collectors.joining());
-    }
-
-    private static TextTable formatNodes(JsonNode nodes) {
+    private static void printNodes(List<NodeView> nodes) {
         var table =
                 new TextTable("NODE", "ADDRESS", "ZONE", "ROLES", "STATE", "TABLETS", "HEAP", "FREE DISK", "MAX LEVEL");
-        for (JsonNode node : nodes) {
+        for (NodeView node : nodes) {
+            NodeReport report = node.report();
             table.addRow(
-                    node.path("id").asText(),
-                    node.path("address").asText(),
-                    node.path("zone").asText(),
-                    node.path("roles").valueStream().map(JsonNode::asText).collect(Collectors.joining(",")),
-                    node.path("state").asText(),
-                    node.at("/gateway/connectionCount").asText("-"),
-                    formatMegabytes(node.path("heapBytes")),
-                    formatMegabytes(node.path("freeDiskBytes")),
-                    node.path("supportedFeatureLevel").asText("1"));
+                    node.id(),
+                    node.address(),
+                    node.zone(),
+                    String.join(",", node.roles()),
+                    node.state(),
+                    report == null || report.gateway() == null
+                            ? null
+                            : report.gateway().connectionCount(),
+                    report == null ? null : formatMegabytes(report.heapBytes()),
+                    report == null ? null : formatMegabytes(report.freeDiskBytes()),
+                    node.supportedFeatureLevel());
         }
-        return table;
+        System.out.println(table);
     }
 
-    private static TextTable formatSpools(JsonNode spools) {
+    private static void printSpools(List<SpoolView> spools) {
         var table = new TextTable("SPOOL", "STATE", "SIZE", "LIMIT", "LARGEST BACKLOG", "ROOM FOR");
-        for (JsonNode spool : spools) {
-            JsonNode backlog = spool.path("backlogs")
-                    .valueStream()
-                    .max(Comparator.comparingLong(
-                            candidate -> candidate.path("bytes").asLong()))
-                    .orElse(MissingNode.getInstance());
+        for (SpoolView spool : spools) {
+            SpoolStatus status = spool.status();
+            Backlog backlog = status == null
+                    ? null
+                    : status.backlogs().stream()
+                            .max(Comparator.comparingLong(Backlog::bytes))
+                            .orElse(null);
             table.addRow(
-                    spool.path("node").asText(),
-                    spool.path("state").asText(),
-                    formatMegabytes(spool.path("diskBytes")),
-                    formatMegabytes(spool.path("maxBytes")),
-                    formatMegabytes(backlog.path("bytes")),
-                    formatSeconds(backlog.path("remainingSeconds")));
+                    spool.node(),
+                    spool.getState(),
+                    status == null ? null : formatMegabytes(status.diskBytes()),
+                    status == null ? null : formatMegabytes(status.maxBytes()),
+                    backlog == null ? null : formatMegabytes(backlog.bytes()),
+                    backlog == null ? null : formatSeconds(backlog.remainingSeconds()));
         }
-        return table;
+        System.out.println(table);
     }
 
-    private static String formatInput(JsonNode stream) {
-        if (!stream.hasNonNull("leader")) {
-            return "-";
-        }
-        return stream.path("readsSpools").asBoolean() ? "spools" : "source";
+    private static String formatMillis(@Nullable Number millis) {
+        return millis == null ? "-" : millis + " ms";
     }
 
-    private static String formatMillis(JsonNode millis) {
-        return millis.isNumber() ? millis + " ms" : "-";
+    private static String formatSeconds(@Nullable Long seconds) {
+        return seconds == null ? "-" : "%,d s".formatted(seconds);
     }
 
-    private static String formatSeconds(JsonNode seconds) {
-        return seconds.isNumber() ? "%,d s".formatted(seconds.asLong()) : "-";
-    }
-
-    private static String formatMegabytes(JsonNode byteCount) {
-        return byteCount.isNumber() ? "%,d MB".formatted(byteCount.asLong() / 1_000_000) : "-";
+    private static String formatMegabytes(long byteCount) {
+        return "%,d MB".formatted(byteCount / 1_000_000);
     }
 }

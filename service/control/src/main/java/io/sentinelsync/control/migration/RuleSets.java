@@ -42,12 +42,13 @@ public final class RuleSets {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
     /**
-     * Omitted values take their defaults.
+     * Omitted values take their defaults. A client omits them, because an earlier release refuses unknown fields.
      *
      * @param audience one string or a list; by default the current audiences, or the rule set's name
      * @param requiredClaim by default the current one; an empty string removes it
      * @param migrate whether a small change builds a second stream too
      */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     public record DeployRequest(
             @Nullable String rules,
             @Nullable String fileName,
@@ -57,7 +58,7 @@ public final class RuleSets {
 
             @Nullable String requiredClaim,
             boolean manual,
-            boolean acceptRowLoss,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptRowLoss,
             @Nullable Double migrationSeconds,
             @Nullable Double retireAfterSeconds,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean migrate) {
@@ -78,7 +79,8 @@ public final class RuleSets {
      * @param changed whether the deployment changed anything
      * @param streamCreated whether {@code streamId} is new
      * @param inPlace whether the stream has started to change to {@code version} in place
-     * @param message what was changed
+     * @param message what was changed. Releases before 0.3.0 omit it and {@code streamCreated}, and each of their
+     *     changes creates a stream
      */
     public record DeployResult(
             StreamId streamId,
@@ -87,13 +89,13 @@ public final class RuleSets {
             boolean streamCreated,
             boolean inPlace,
             List<String> warnings,
-            String message,
+            @Nullable String message,
             @Nullable String holdReason,
             @Nullable String nextStep) {}
 
     /** The outcome of a command, with the fields of {@link DeployResult}. */
     public record CommandResult(
-            String message,
+            @Nullable String message,
             @Nullable String holdReason,
             @Nullable String nextStep) {}
 

@@ -1,16 +1,20 @@
 package io.sentinelsync.control.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.ingest.protocol.SpoolStatus;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.storage.StorageStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the node that collected it
  * @param conditions the most severe first
+ * @param problems the messages of {@code conditions}
  */
 public record ClusterStatus(
         Instant time,
@@ -29,10 +34,18 @@ public record ClusterStatus(
         List<SpoolView> spools,
         StorageStatus storage,
         @Nullable Load load,
-        List<Condition> conditions) {
+        List<Condition> conditions,
+        @Nullable String health,
+        List<String> problems) {
+    public ClusterStatus {
+        // Release 0.1.0 omits these fields and health.
+        featureLevel = requireNonNullElse(featureLevel, FeatureLevel.LEVEL_1);
+        spools = requireNonNullElse(spools, List.of());
+        conditions = requireNonNullElse(conditions, List.of());
+    }
+
     /** Returns {@code critical} or {@code warning} if a condition has that severity, and otherwise {@code healthy}. */
-    @JsonProperty
-    public String getHealth() {
+    static String summarizeHealth(List<Condition> conditions) {
         return switch (conditions.isEmpty()
                 ? Condition.Severity.INFO
                 : conditions.get(0).severity()) {
@@ -42,11 +55,6 @@ public record ClusterStatus(
         };
     }
 
-    @JsonProperty
-    public List<String> getProblems() {
-        return conditions.stream().map(Condition::message).toList();
-    }
-
     /**
      * A stream and its part in its rule set.
      *
@@ -54,6 +62,8 @@ public record ClusterStatus(
      * @param percent the share of the rule set's users that is routed to it
      * @param tokenExpiresInSeconds null unless the source's retention is configured
      * @param resumableForSeconds how long it can stand still before it must re-snapshot; null if no limit is known
+     * @param lagMillis null without a leader, because only a leader measures it. In JSON, this and {@code tokenAgeMillis}
+     *     replace the fields of {@code status}, so a client reads zeros there
      */
     public record StreamView(
             @JsonUnwrapped @JsonIgnoreProperties({"lagMillis", "tokenAgeMillis"})
@@ -70,18 +80,9 @@ public record ClusterStatus(
             int connectionCount,
             @Nullable Long tokenExpiresInSeconds,
             @Nullable Long resumableForSeconds,
-            @Nullable MigrationView migration) {
-        /** Returns null without a leader, because only a leader measures the lag. */
-        @JsonProperty
-        public @Nullable Long getLagMillis() {
-            return status.leader() == null ? null : status.lagMillis();
-        }
-
-        @JsonProperty
-        public @Nullable Long getTokenAgeMillis() {
-            return status.leader() == null ? null : status.tokenAgeMillis();
-        }
-    }
+            @Nullable MigrationView migration,
+            @Nullable Long lagMillis,
+            @Nullable Long tokenAgeMillis) {}
 
     /**
      * A node.
@@ -99,6 +100,13 @@ public record ClusterStatus(
             @JsonUnwrapped @Nullable NodeReport report) {
         static final String STARTING = "starting";
         static final String ISOLATED = "isolated";
+        private static final NodeReport EMPTY_REPORT = Json.MAPPER.convertValue(Map.of(), NodeReport.class);
+
+        public NodeView {
+            supportedFeatureLevel = requireNonNullElse(supportedFeatureLevel, FeatureLevel.LEVEL_1);
+            // Jackson creates an unwrapped record even if the JSON has none of its fields.
+            report = EMPTY_REPORT.equals(report) ? null : report;
+        }
     }
 
     /**
@@ -108,6 +116,11 @@ public record ClusterStatus(
      */
     public record SpoolView(
             NodeId node, @JsonUnwrapped @Nullable SpoolStatus status) {
+        public SpoolView {
+            // As in NodeView, an absent status is decoded as an empty record.
+            status = status == null || status.backlogs() == null ? null : status;
+        }
+
         /** Returns unreachable, failing, reading, copying or, for a reader that receives no events, waiting. */
         @JsonProperty
         public String getState() {

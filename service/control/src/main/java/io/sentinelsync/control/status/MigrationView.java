@@ -2,6 +2,7 @@ package io.sentinelsync.control.status;
 
 import static io.sentinelsync.control.migration.RuleSetMessages.formatPercent;
 
+import com.google.common.base.Strings;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.control.migration.Migration;
@@ -29,6 +30,11 @@ public record MigrationView(
         @Nullable String holdReason,
         String description,
         @Nullable String nextStep) {
+    public MigrationView {
+        // Release 0.1.0 sends no description.
+        description = Strings.nullToEmpty(description);
+    }
+
     /** Returns null if the active stream of {@code ruleSet} has nothing to show. */
     static @Nullable MigrationView fromActive(RuleSetState ruleSet) {
         RulesHistory.HeldRules heldRules = ruleSet.getHeldRules();

@@ -90,6 +90,7 @@ public final class StatusCollector {
                 source.listMembers(),
                 storageStatus.join(),
                 load.join());
+        List<Condition> conditions = diagnosis.listConditions();
         return new ClusterStatus(
                 diagnosis.time(),
                 cluster.nodeId(),
@@ -100,7 +101,9 @@ public final class StatusCollector {
                 spools.join(),
                 storageStatus.join(),
                 selectCurrentLoad(load.join()),
-                diagnosis.listConditions());
+                conditions,
+                ClusterStatus.summarizeHealth(conditions),
+                conditions.stream().map(Condition::message).toList());
     }
 
     public List<Load> collectLoadHistory() {
@@ -215,7 +218,9 @@ public final class StatusCollector {
                 SpoolConditions.computeResumableSeconds(status, tokenExpiresInSeconds, spools),
                 isActive || candidate == null
                         ? MigrationView.fromActive(ruleSet)
-                        : MigrationView.fromCandidate(ruleSet, candidate, status.state()));
+                        : MigrationView.fromCandidate(ruleSet, candidate, status.state()),
+                status.leader() == null ? null : status.lagMillis(),
+                status.leader() == null ? null : status.tokenAgeMillis());
     }
 
     private static NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {

@@ -2,6 +2,11 @@ package io.sentinelsync.server.admin;
 
 import com.google.common.io.Resources;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sentinelsync.admin.AdminMessages.Outcome;
+import io.sentinelsync.admin.AdminMessages.ResnapshotConfirmation;
+import io.sentinelsync.admin.AdminMessages.RestoreResult;
+import io.sentinelsync.admin.AdminMessages.SourceMove;
+import io.sentinelsync.admin.AdminMessages.Takeover;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
@@ -36,11 +41,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The routes of the admin port, which docs/admin-api.md describes. */
 public final class AdminRoutes {
-    record TakeoverOptions(boolean force) {}
-
-    record SourceMove(String to) {}
-
-    record ResnapshotConfirmation(String database) {}
 
     private final AdminRouter router;
 
@@ -123,7 +123,7 @@ public final class AdminRoutes {
                         storage.expireHistory(getStream(metadata, request).id()).join());
     }
 
-    private static Map<String, String> setPaused(Metadata metadata, AdminRequest request, boolean shouldPause) {
+    private static Outcome setPaused(Metadata metadata, AdminRequest request, boolean shouldPause) {
         StreamRecord stream = getStream(metadata, request);
         var wasPaused = new AtomicBoolean();
         metadata.update((snapshot, changes) -> {
@@ -143,9 +143,8 @@ public final class AdminRoutes {
                         : "Resumed it.");
     }
 
-    private static Map<String, String> describeResult(StreamRecord stream, String result) {
-        return Map.of(
-                "message",
+    private static Outcome describeResult(StreamRecord stream, String result) {
+        return new Outcome(
                 "Stream %s (%s, version %d): %s".formatted(stream.id(), stream.ruleSet(), stream.version(), result));
     }
 
@@ -180,26 +179,22 @@ public final class AdminRoutes {
                 }));
         router.addRoute(
                 "GET /admin/metadata", request -> new Response(200, "application/json", restore.createExport()));
-        router.addRoute(
-                "PUT /admin/metadata", request -> Map.of("restoredRuleSets", restore.restoreExport(request.body())));
+        router.addRoute("PUT /admin/metadata", request -> new RestoreResult(restore.restoreExport(request.body())));
         SourceCommands source = sentinel.createSourceCommands();
         router.addRoute(
                 "POST /admin/source/move",
-                request -> Map.of(
-                        "message",
+                request -> new Outcome(
                         source.moveSource(request.decodeBody(SourceMove.class).to())));
         router.addRoute(
                 "POST /admin/source/confirm-resnapshot",
-                request -> Map.of(
-                        "message",
-                        source.confirmResnapshot(
-                                request.decodeBody(ResnapshotConfirmation.class).database())));
+                request -> new Outcome(source.confirmResnapshot(
+                        request.decodeBody(ResnapshotConfirmation.class).database())));
         router.addRoute(
                 "POST /admin/take-over",
                 request -> sentinel.takeOverSource(
                         SentinelEpoch.NONE,
                         request.body().length() > 0
-                                && request.decodeBody(TakeoverOptions.class).force()));
+                                && request.decodeBody(Takeover.class).force()));
     }
 
     /** Resolves the parameter {@code stream}: a stream ID, or a rule set's name for its active stream. */

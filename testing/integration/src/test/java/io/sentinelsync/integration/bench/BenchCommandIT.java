@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.command.BenchCommand;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.simulator.BaseData;

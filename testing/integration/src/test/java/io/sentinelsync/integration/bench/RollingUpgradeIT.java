@@ -2,6 +2,7 @@ package io.sentinelsync.integration.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.BenchListener;
 import io.sentinelsync.bench.fault.ActionOutcome;
 import io.sentinelsync.bench.report.Report;
@@ -13,7 +14,7 @@ import io.sentinelsync.bench.workload.Overrides;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.integration.NodeReleases;
-import io.sentinelsync.localcluster.ClusterDescriptor;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,8 +49,7 @@ class RollingUpgradeIT {
                     IntStream.range(0, 3).forEach(releases::selectCurrent);
                 } else if (action.equals("crash")) {
                     // Delays the crash, and so the end of the run, until the upgrade has ended on a slow machine too.
-                    ClusterDescriptor.readFromDirectory(directory)
-                            .createAdminClient()
+                    new JsonAdminClient(ClusterDescriptor.readFromDirectory(directory))
                             .waitForStatus(
                                     Duration.ofMinutes(3),
                                     status -> status.path("featureLevel").asInt() == FeatureLevel.LATEST.value());

@@ -2,10 +2,10 @@ package io.sentinelsync.integration.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.integration.CommandResult;
 import io.sentinelsync.integration.sdk.BrowserPage;
-import io.sentinelsync.localcluster.ClusterDescriptor;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import java.io.IOException;
 import java.net.URI;
@@ -68,9 +68,9 @@ abstract class DashboardFixture extends FaultClusterFixture {
         return cluster.getDescriptor().nodes().get(nodeIndex).adminUrl();
     }
 
-    AdminClient createAdminClient(int nodeIndex) {
+    JsonAdminClient createAdminClient(int nodeIndex) {
         ClusterDescriptor descriptor = cluster.getDescriptor();
-        return new AdminClient(List.of(URI.create(getAdminUrl(nodeIndex))), descriptor.adminToken(), null);
+        return new JsonAdminClient(List.of(URI.create(getAdminUrl(nodeIndex))), descriptor.adminToken(), null);
     }
 
     String runOnCluster(String arguments) throws IOException {

@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
-import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
 import java.io.IOException;
@@ -64,7 +64,7 @@ class DiskBudgetIT extends FaultClusterFixture {
             disks.deleteFiller(index);
         }
         startNodes(listStoppedNodes());
-        cluster.getAdmin().waitForStatus(TIMEOUT, AdminClient::hasRecovered);
+        cluster.getAdmin().waitForStatus(TIMEOUT, JsonAdminClient::hasRecovered);
     }
 
     @AfterAll

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -35,7 +35,7 @@ class DiskFaultIT extends FaultClusterFixture {
         cluster.killNode(wipedNode);
         MoreFiles.deleteRecursively(cluster.getDataDirectory(wipedNode));
         startNodes(List.of(wipedNode));
-        JsonNode status = cluster.getAdmin().waitForStatus(TIMEOUT, AdminClient::hasRecovered);
+        JsonNode status = cluster.getAdmin().waitForStatus(TIMEOUT, JsonAdminClient::hasRecovered);
         assertThat(status.findValuesAsText("recoveringLogCount")).containsExactly("0", "0", "0");
 
         var leader = new NodeId(status.at("/streams/0/leader").asText());
@@ -51,7 +51,7 @@ class DiskFaultIT extends FaultClusterFixture {
     @ParameterizedTest(name = "affectsAllNodes={0}")
     @ValueSource(booleans = {false, true})
     void stopsWithRemedyAndResumesWithoutLossOnceSpaceIsFreed(boolean affectsAllNodes) throws Exception {
-        cluster.getAdmin().waitForStatus(TIMEOUT, AdminClient::hasRecovered);
+        cluster.getAdmin().waitForStatus(TIMEOUT, JsonAdminClient::hasRecovered);
         Checkpoint initial = confirmEdit();
         List<NodeId> nodeIds = affectsAllNodes
                 ? listNodes()

@@ -12,12 +12,13 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
 import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
-import io.sentinelsync.localcluster.ClusterDescriptor;
+import io.sentinelsync.localcluster.Descriptors;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.localcluster.TokenIssuer;
@@ -95,7 +96,7 @@ abstract class FaultClusterFixture {
     void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         cluster = LocalCluster.start(createSettings(directory));
         descriptor = cluster.getDescriptor();
-        simulator = descriptor.createSimulatorControl();
+        simulator = Descriptors.createSimulatorControl(descriptor);
         sourceClient = MongoClients.create(descriptor.sourceUri());
         database = sourceClient.getDatabase(descriptor.database());
         notes = database.getCollection("notes");
@@ -237,8 +238,8 @@ abstract class FaultClusterFixture {
                 .nodes()
                 .get(indexes.get(requestCount.getAndIncrement() % indexes.size()))
                 .syncUrl();
-        String token =
-                descriptor.createTokenIssuer().issueToken(userId, ruleSet, Map.of(), TokenIssuer.DEFAULT_LIFETIME);
+        String token = new TokenIssuer(descriptor.signingKey())
+                .issueToken(userId, ruleSet, Map.of(), TokenIssuer.DEFAULT_LIFETIME);
         return HttpRequest.newBuilder(URI.create("%s/rule-sets/%s/%s".formatted(syncUrl, ruleSet, path)))
                 .header("Authorization", "Token " + token)
                 .header("Content-Type", "application/json");

@@ -97,8 +97,7 @@ class HealthIT extends DashboardFixture {
 
     @Test
     void reportsRefusedRequestsAndTheirCauseForTheUser() throws IOException {
-        String token = cluster.getDescriptor()
-                .createTokenIssuer()
+        String token = new TokenIssuer(cluster.getDescriptor().signingKey())
                 .issueToken("cleo", "another-app", Map.of(), TokenIssuer.DEFAULT_LIFETIME);
         HttpRequest request = createRequest(RULE_SET, "cleo", "write-checkpoint2.json")
                 .setHeader("Authorization", "Token " + token)

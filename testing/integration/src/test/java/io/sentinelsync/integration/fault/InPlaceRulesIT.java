@@ -19,6 +19,7 @@ import io.sentinelsync.integration.NodeMetrics;
 import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
 import io.sentinelsync.integration.sdk.SdkTablet;
 import io.sentinelsync.localcluster.LocalClusterSettings;
+import io.sentinelsync.localcluster.TokenIssuer;
 import io.sentinelsync.simulator.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -390,7 +391,7 @@ class InPlaceRulesIT extends FaultClusterFixture {
         return SdkTablet.start(
                 Files.createTempDirectory(directory, "tablet"),
                 getSyncUrl(1),
-                cluster.getDescriptor().createTokenIssuer().issueToken(USER_ID),
+                new TokenIssuer(cluster.getDescriptor().signingKey()).issueToken(USER_ID),
                 "",
                 SdkTablet.Options.HTTP);
     }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
 import java.io.IOException;
@@ -66,7 +66,7 @@ class NodeMoveIT extends FaultClusterFixture {
 
         moveNode(moved, new Address("127.0.0.2", port));
         cluster.getAdmin()
-                .waitForStatus(TIMEOUT, status -> cluster.isServing(status) && AdminClient.hasRecovered(status));
+                .waitForStatus(TIMEOUT, status -> cluster.isServing(status) && JsonAdminClient.hasRecovered(status));
 
         // Consecutive requests go to different nodes, and none may need a retry.
         for (int count = 0; count < listNodes().size(); count++) {

@@ -1,9 +1,9 @@
 package io.sentinelsync.integration.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.Json;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.mongodb.client.MongoDatabase;
-import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.localcluster.ClusterDescriptor;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.localcluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
@@ -71,9 +71,9 @@ record SourceConfigurations(LocalCluster cluster) {
                                 && !status.at("/streams/0/leader").asText().equals(nodeId.value()));
     }
 
-    private AdminClient createClient(NodeId nodeId) {
+    private JsonAdminClient createClient(NodeId nodeId) {
         ClusterDescriptor descriptor = cluster.getDescriptor();
-        return new AdminClient(
+        return new JsonAdminClient(
                 descriptor.nodes().stream()
                         .filter(node -> node.id().equals(nodeId))
                         .map(node -> URI.create(node.adminUrl()))

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,7 +52,7 @@ class StreamLagIT extends FaultClusterFixture {
     @Test
     void recordsNoStorageStallAfterLeaderWasPaused() {
         for (int attempt = 0; attempt < 2; attempt++) {
-            cluster.getAdmin().waitForStatus(TIMEOUT, AdminClient::hasRecovered);
+            cluster.getAdmin().waitForStatus(TIMEOUT, JsonAdminClient::hasRecovered);
             List<NodeId> pausedNodes = attempt == 0
                     ? List.of(
                             new NodeId(waitForState("streaming").path("leader").asText()))

@@ -12,10 +12,11 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.Updates;
 import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.ClusterDescriptor.ServiceNode;
 import io.sentinelsync.cli.Main;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.NodeMetrics;
-import io.sentinelsync.localcluster.ClusterDescriptor.ServiceNode;
+import io.sentinelsync.localcluster.Descriptors;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
@@ -109,7 +110,7 @@ public final class ReplicationBenchmark implements Runnable {
             for (int round = 0; round < roundCount; round++) {
                 measureCatchUp();
             }
-            SimulatorControl control = cluster.getDescriptor().createSimulatorControl();
+            SimulatorControl control = Descriptors.createSimulatorControl(cluster.getDescriptor());
             measurePhase("re-snapshot", documentCount, () -> {
                 control.injectFault(new Fault.InvalidateStream(List.of()));
                 waitForStreams(stream -> stream.path("resnapshotCount").asLong() == 1);
@@ -185,7 +186,7 @@ public final class ReplicationBenchmark implements Runnable {
     }
 
     private void measureCatchUp() {
-        SimulatorControl control = cluster.getDescriptor().createSimulatorControl();
+        SimulatorControl control = Descriptors.createSimulatorControl(cluster.getDescriptor());
         if (pausesStreams) {
             commandStreams("pause");
             waitForStreams(stream -> stream.path("reasonCode").asText().equals("STREAM_PAUSED"));

@@ -3,6 +3,7 @@ package io.sentinelsync.integration.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.localcluster.LocalCluster;
+import io.sentinelsync.localcluster.TokenIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +56,7 @@ public final class FieldOpsExample implements AutoCloseable {
     }
 
     public String issueToken(String userId) {
-        return cluster.getDescriptor().createTokenIssuer().issueToken(userId);
+        return new TokenIssuer(cluster.getDescriptor().signingKey()).issueToken(userId);
     }
 
     public String getSyncUrl(int nodeIndex) {

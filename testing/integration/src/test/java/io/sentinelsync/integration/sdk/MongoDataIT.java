@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
@@ -238,8 +238,8 @@ class MongoDataIT {
 
     private SdkTablet connectTablet(String ruleSet, SdkTablet.Options options) throws IOException {
         ClusterDescriptor descriptor = cluster.getDescriptor();
-        String token =
-                descriptor.createTokenIssuer().issueToken("user-0", ruleSet, Map.of(), TokenIssuer.DEFAULT_LIFETIME);
+        String token = new TokenIssuer(descriptor.signingKey())
+                .issueToken("user-0", ruleSet, Map.of(), TokenIssuer.DEFAULT_LIFETIME);
         return SdkTablet.start(
                 Files.createTempDirectory(directory, "tablet-" + ruleSet),
                 descriptor.nodes().get(0).syncUrl() + "/rule-sets/" + ruleSet,

@@ -3,6 +3,7 @@ package io.sentinelsync.integration.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.localcluster.Descriptors;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.simulator.Fault;
@@ -26,7 +27,7 @@ class SdkWithoutBarrierIT {
                 var example = new FieldOpsExample(cluster, directory)) {
             example.seedSource();
             cluster.deployAndWait(FieldOpsExample.readRules());
-            SimulatorControl simulator = cluster.getDescriptor().createSimulatorControl();
+            SimulatorControl simulator = Descriptors.createSimulatorControl(cluster.getDescriptor());
 
             simulator.injectFault(new Fault.HoldStream(List.of(), UNTIL_CLEARED));
             downloadWorkOrders(example).close();

@@ -2,7 +2,6 @@ package io.sentinelsync.bench.access;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
-import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.fleet.Fleet;
@@ -12,6 +11,7 @@ import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,11 +34,11 @@ public final class ServiceControl {
     private record Deployment(String streamId, long timeMicros) {}
 
     private final Fleet fleet;
-    private final AdminClient admin;
+    private final JsonAdminClient admin;
     private final Map<Integer, Deployment> deployments = new ConcurrentHashMap<>();
     private volatile JsonNode lastStatus = Json.MAPPER.createObjectNode();
 
-    public ServiceControl(Fleet fleet, AdminClient admin) {
+    public ServiceControl(Fleet fleet, JsonAdminClient admin) {
         this.fleet = fleet;
         this.admin = admin;
     }
@@ -177,7 +177,7 @@ public final class ServiceControl {
     }
 
     private static boolean isHealthy(JsonNode status) {
-        return AdminClient.hasRecovered(status)
+        return JsonAdminClient.hasRecovered(status)
                 && status.path("nodes")
                         .valueStream()
                         .allMatch(node -> node.path("ready").asBoolean());
@@ -222,8 +222,7 @@ public final class ServiceControl {
 
     public void expireHistory() throws InterruptedException {
         for (Deployment deployment : deployments.values()) {
-            retryCommand(() -> admin.sendRequest(
-                    "POST", AdminClient.formatPath("streams", deployment.streamId(), "expire-history"), null));
+            retryCommand(() -> admin.controlStream(deployment.streamId(), "expire-history"));
         }
     }
 
@@ -238,8 +237,7 @@ public final class ServiceControl {
         for (int stream : streams) {
             Optional<String> streamId = findStreamId(stream);
             if (streamId.isPresent()) {
-                retryCommand(() ->
-                        admin.sendRequest("POST", AdminClient.formatPath("streams", streamId.get(), command), null));
+                retryCommand(() -> admin.controlStream(streamId.get(), command));
             }
         }
     }

@@ -4,6 +4,7 @@ import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.check.Commit;
 import io.sentinelsync.bench.check.CommitLog;
 import io.sentinelsync.bench.fleet.Fleet;
@@ -13,7 +14,7 @@ import io.sentinelsync.bench.fleet.WriteTags;
 import io.sentinelsync.bench.tablet.SyncEndpoint;
 import io.sentinelsync.bench.tablet.TabletGroup.TokenSource;
 import io.sentinelsync.core.Address;
-import io.sentinelsync.localcluster.ClusterDescriptor;
+import io.sentinelsync.localcluster.Descriptors;
 import io.sentinelsync.localcluster.TokenIssuer;
 import io.sentinelsync.simulator.DocumentGenerator;
 import io.sentinelsync.simulator.SimulatorConfig;
@@ -59,9 +60,7 @@ public record Target(
         return new Target(
                 cluster.sourceUri(),
                 cluster.database(),
-                cluster.sourceNodes().stream()
-                        .map(ClusterDescriptor.SourceNode::endpoints)
-                        .toList(),
+                cluster.sourceNodes().stream().map(Descriptors::toSimulatorNode).toList(),
                 gateways.stream()
                         .map(node -> new SyncEndpoint(node.id().value(), URI.create(node.syncUrl()), true))
                         .toList(),

@@ -3,7 +3,7 @@ package io.sentinelsync.bench.balancer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
-import io.sentinelsync.localcluster.ClusterDescriptor.ServiceNode;
+import io.sentinelsync.admin.ClusterDescriptor.ServiceNode;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.sentinelsync.bench.command;
 
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.run.BenchSettings;
 import io.sentinelsync.core.Address;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.sentinelsync.bench.fault;
 
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.workload.Action;
@@ -8,7 +9,6 @@ import io.sentinelsync.bench.workload.ActionKind;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import io.sentinelsync.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;

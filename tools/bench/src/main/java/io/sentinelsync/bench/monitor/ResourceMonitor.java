@@ -1,12 +1,12 @@
 package io.sentinelsync.bench.monitor;
 
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.measure.SampleRecorder;
 import io.sentinelsync.bench.measure.SeriesNames;
 import io.sentinelsync.bench.workload.Metric;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

@@ -1,11 +1,11 @@
 package io.sentinelsync.bench.monitor;
 
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.trace.TraceCollector;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.trace.TraceBatch;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

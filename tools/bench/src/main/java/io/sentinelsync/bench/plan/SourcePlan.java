@@ -4,14 +4,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
+import io.sentinelsync.admin.ClusterDescriptor.SourceNode;
 import io.sentinelsync.bench.access.Target;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.workload.Host.Role;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Json;
-import io.sentinelsync.localcluster.ClusterDescriptor.SourceNode;
 import io.sentinelsync.localcluster.ClusterFiles;
+import io.sentinelsync.localcluster.Descriptors;
 import io.sentinelsync.simulator.BaseData;
 import io.sentinelsync.simulator.SimulatorConfig;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ record SourcePlan(
         return new SourcePlan(
                 SimulatorConfig.formatUri(nodesByRole.get(driverRole)),
                 nodesByRole.get(hosts.containsKey(Role.COMMIT_LOG) ? Role.COMMIT_LOG : driverRole).stream()
-                        .map(node -> new SourceNode(0, node.id().value(), node))
+                        .map(node -> Descriptors.describeSourceNode(node.id().value(), node))
                         .toList(),
                 List.of(),
                 List.of());

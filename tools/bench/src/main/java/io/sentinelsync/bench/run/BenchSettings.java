@@ -1,5 +1,6 @@
 package io.sentinelsync.bench.run;
 
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.BenchListener;
 import io.sentinelsync.bench.workload.Action;
@@ -7,7 +8,6 @@ import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import java.net.URI;
 import java.nio.file.Path;

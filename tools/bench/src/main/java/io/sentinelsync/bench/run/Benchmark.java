@@ -1,5 +1,6 @@
 package io.sentinelsync.bench.run;
 
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.access.MongoLoader;
@@ -27,7 +28,6 @@ import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.access.ServiceControl;
 import io.sentinelsync.bench.access.Target;
 import io.sentinelsync.bench.fault.Instrumentation;
@@ -13,7 +14,7 @@ import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.tablet.SyncEndpoint;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.localcluster.ClusterDescriptor;
+import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
@@ -64,7 +65,7 @@ final class Environment implements AutoCloseable {
                         List.of(),
                         settings.signingKey,
                         settings.commitLogRelay));
-        service = descriptor.map(cluster -> new ServiceControl(fleet, cluster.createAdminClient()));
+        service = descriptor.map(cluster -> new ServiceControl(fleet, new JsonAdminClient(cluster)));
         simulator = target.createSimulatorControl();
     }
 

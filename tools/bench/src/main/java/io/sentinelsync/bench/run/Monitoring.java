@@ -2,6 +2,7 @@ package io.sentinelsync.bench.run;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.client.MongoClient;
+import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.access.Target;
 import io.sentinelsync.bench.measure.SampleRecorder;
 import io.sentinelsync.bench.monitor.MongoCpuMonitor;
@@ -13,7 +14,6 @@ import io.sentinelsync.bench.monitor.TraceMonitor;
 import io.sentinelsync.bench.trace.TraceCollector;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
-import io.sentinelsync.localcluster.ClusterDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

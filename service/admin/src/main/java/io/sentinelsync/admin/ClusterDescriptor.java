@@ -1,17 +1,19 @@
-package io.sentinelsync.localcluster;
+package io.sentinelsync.admin;
 
-import io.sentinelsync.admin.AdminClient;
-import io.sentinelsync.admin.ClusterDirectory;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.simulator.SimulatorConfig;
-import io.sentinelsync.simulator.SimulatorControl;
-import java.net.URI;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +32,19 @@ public record ClusterDescriptor(
         List<ServiceNode> nodes,
         List<SourceNode> sourceNodes,
         @Nullable String adminAuthority) {
-    public static final String FILE_NAME = ClusterDirectory.DESCRIPTOR_FILE_NAME;
+    public static final String FILE_NAME = "cluster.json";
+
+    /** The configuration of a node, in the subdirectory that has the node's ID. */
+    public static final String CONFIG_FILE_NAME = "config.yaml";
+
+    /** A process that has this system property exits when the process with that ID does. */
+    public static final String PARENT_PID_PROPERTY = "sentinelsync.parentPid";
 
     public record ServiceNode(NodeId id, long pid, String dataDirectory, String syncUrl, String adminUrl) {}
 
-    public record SourceNode(long pid, String dataDirectory, SimulatorConfig.Node endpoints) {}
+    public record SourceNode(long pid, String dataDirectory, Endpoints endpoints) {}
+
+    public record Endpoints(NodeId id, Address wireAddress, Address rpcAddress, Address controlAddress) {}
 
     public static boolean existsIn(Path directory) {
         return Files.exists(directory.resolve(FILE_NAME));
@@ -45,12 +55,16 @@ public record ClusterDescriptor(
     }
 
     public static ClusterDescriptor readFile(Path file) {
-        return ClusterDirectory.readDescriptor(file, ClusterDescriptor.class);
-    }
-
-    public AdminClient createAdminClient() {
-        return new AdminClient(
-                nodes.stream().map(node -> URI.create(node.adminUrl())).toList(), adminToken, createAdminTlsContext());
+        try {
+            return Json.decode(Bytes.wrap(Files.readAllBytes(file)), ClusterDescriptor.class);
+        } catch (NoSuchFileException e) {
+            throw new ServiceException(
+                    CoreError.INVALID_ARGUMENT,
+                    "%s does not exist. Remedy: start a cluster there with `cluster up`.".formatted(file),
+                    e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns a context that trusts {@code adminAuthority}, or the default one. */
@@ -62,51 +76,12 @@ public record ClusterDescriptor(
         return new ClusterDescriptor(sourceUri, database, adminToken, signingKey, nodes, sourceNodes, certificate);
     }
 
-    public TokenIssuer createTokenIssuer() {
-        return new TokenIssuer(signingKey);
-    }
-
-    public SimulatorControl createSimulatorControl() {
-        return new SimulatorControl(
-                sourceNodes.stream().map(SourceNode::endpoints).toList());
-    }
-
     /** Returns the last known process ID of each service node, then of each source node. */
     public Map<NodeId, Long> listPids() {
         Map<NodeId, Long> pids = new LinkedHashMap<>();
         nodes.forEach(node -> pids.put(node.id(), node.pid()));
         sourceNodes.forEach(node -> pids.put(node.endpoints().id(), node.pid()));
         return pids;
-    }
-
-    ClusterDescriptor withNode(ServiceNode added) {
-        return new ClusterDescriptor(
-                sourceUri,
-                database,
-                adminToken,
-                signingKey,
-                Stream.concat(nodes.stream(), Stream.of(added)).toList(),
-                sourceNodes,
-                adminAuthority);
-    }
-
-    ClusterDescriptor withPid(NodeId id, long pid) {
-        return new ClusterDescriptor(
-                sourceUri,
-                database,
-                adminToken,
-                signingKey,
-                nodes.stream()
-                        .map(node -> node.id().equals(id)
-                                ? new ServiceNode(id, pid, node.dataDirectory(), node.syncUrl(), node.adminUrl())
-                                : node)
-                        .toList(),
-                sourceNodes.stream()
-                        .map(node -> node.endpoints().id().equals(id)
-                                ? new SourceNode(pid, node.dataDirectory(), node.endpoints())
-                                : node)
-                        .toList(),
-                adminAuthority);
     }
 
     @Override

@@ -1,0 +1,20 @@
+package io.sentinelsync.admin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The bodies of admin requests and responses that have no record in {@code control}. */
+public final class AdminMessages {
+    public record Takeover(boolean force) {}
+
+    public record SourceMove(String to) {}
+
+    public record ResnapshotConfirmation(String database) {}
+
+    /** What a command changed. Releases before 0.3.0 send no {@code message} for the commands of a stream. */
+    public record Outcome(@Nullable String message) {}
+
+    public record RestoreResult(List<String> restoredRuleSets) {}
+
+    private AdminMessages() {}
+}
