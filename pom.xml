@@ -16,6 +16,7 @@
 
   <modules>
     <module>lib/core</module>
+    <module>lib/bson</module>
     <module>lib/rpc</module>
     <module>lib/raft</module>
     <module>lib/rocksdb</module>

@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>io.sentinelsync</groupId>
+      <artifactId>sentinel-sync-bson</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.sentinelsync</groupId>
       <artifactId>sentinel-sync-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>

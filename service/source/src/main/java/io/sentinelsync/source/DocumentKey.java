@@ -1,5 +1,6 @@
 package io.sentinelsync.source;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
@@ -19,7 +20,7 @@ public record DocumentKey(Bytes bytes) implements Comparable<DocumentKey> {
     public static final DocumentKey AFTER_ALL = new DocumentKey(Bytes.wrap(new byte[] {(byte) 0xFF}));
 
     public static DocumentKey fromBsonValue(BsonValue id) {
-        var element = new BsonScanner(RawBson.encodeDocument(new BsonDocument("_id", id)));
+        var element = RawBson.scanDocument(RawBson.encodeDocument(new BsonDocument("_id", id)));
         element.nextElement();
         return fromElement(element);
     }

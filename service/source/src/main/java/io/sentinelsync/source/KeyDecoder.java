@@ -1,5 +1,6 @@
 package io.sentinelsync.source;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;

@@ -1,5 +1,6 @@
 package io.sentinelsync.source;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import java.math.BigDecimal;
@@ -27,23 +28,22 @@ final class KeyEncoder {
                 NumberKeys.writeDecimal(
                         Decimal128.fromIEEE754BIDEncoding(element.getLong(Long.BYTES), element.getLong(0)), writer);
             case STRING, SYMBOL, JAVASCRIPT -> writeText(element.getString(), writer);
-            case DOCUMENT, ARRAY -> writeElements(value, writer);
+            case DOCUMENT, ARRAY -> writeElements(element.scanChildren(), writer);
             // Both order by length first, then by their remaining bytes.
-            case BINARY, DB_POINTER -> writer.writeInt(element.getInt(0)).writeRaw(skipBytes(value, Integer.BYTES));
+            case BINARY, DB_POINTER ->
+                writer.writeInt(element.getInt(0)).writeRaw(value.slice(Integer.BYTES, value.length() - Integer.BYTES));
             case OBJECT_ID, BOOLEAN, REGULAR_EXPRESSION -> writer.writeRaw(value);
             case DATE_TIME -> writer.writeLong(element.getLong(0) ^ Long.MIN_VALUE);
             case TIMESTAMP -> writer.writeLong(element.getLong(0));
             case JAVASCRIPT_WITH_SCOPE -> {
-                Bytes code = element.getString(Integer.BYTES);
-                writeText(code, writer);
-                writeElements(skipBytes(value, 2 * Integer.BYTES + code.length() + 1), writer);
+                writeText(element.getString(Integer.BYTES), writer);
+                writeElements(element.scanChildren(), writer);
             }
         }
     }
 
     /** Documents compare element by element: by type, then name, then value. */
-    private static void writeElements(Bytes document, BinaryWriter writer) {
-        var element = new BsonScanner(document);
+    private static void writeElements(BsonScanner element, BinaryWriter writer) {
         while (element.nextElement()) {
             writer.writeByte(KeyTags.getTag(element.getType()));
             writeText(element.getName(), writer);
@@ -62,9 +62,5 @@ final class KeyEncoder {
             }
         }
         writer.writeByte(KeyTags.END);
-    }
-
-    private static Bytes skipBytes(Bytes bytes, int count) {
-        return bytes.slice(count, bytes.length() - count);
     }
 }

@@ -1,5 +1,6 @@
 package io.sentinelsync.source;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -20,5 +21,13 @@ public final class RawBson {
     /** Returns an immutable view that decodes fields on access. */
     public static RawBsonDocument wrapDocument(Bytes bson) {
         return new RawBsonDocument(bson.array(), bson.offset(), bson.length());
+    }
+
+    /** Returns a scanner that fails with SOURCE_REPLY_INVALID if {@code document} is malformed or lacks a required field. */
+    public static BsonScanner scanDocument(Bytes document) {
+        return new BsonScanner(
+                document,
+                violation -> new SourceException(
+                        SourceError.SOURCE_REPLY_INVALID, "The source sent invalid BSON: %s.".formatted(violation)));
     }
 }

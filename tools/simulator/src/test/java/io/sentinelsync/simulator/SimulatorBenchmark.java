@@ -18,13 +18,13 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.simulator.query.SeededDocuments;
-import io.sentinelsync.source.BsonScanner;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceSettings;
 import io.sentinelsync.source.mongo.MongoSource;
@@ -200,7 +200,7 @@ final class SimulatorBenchmark {
             long eventCount = 0;
             while (eventCount < expectedCount) {
                 for (ChangeEvent event : cursor.fetchBatch()) {
-                    Bytes field = new BsonScanner(((ChangeEvent.DocumentChange) event).document())
+                    Bytes field = RawBson.scanDocument(((ChangeEvent.DocumentChange) event).document())
                             .seekElement("scheduledNanos")
                             .getValue();
                     deliveryMicros.recordValue(

@@ -1,6 +1,9 @@
 package io.sentinelsync.rules.bson;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.UnsignedLong;
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.value.EvaluationException;
 import io.sentinelsync.rules.value.JsonOutput;
@@ -8,7 +11,6 @@ import io.sentinelsync.rules.value.Numbers;
 import io.sentinelsync.rules.value.SqlValues;
 import io.sentinelsync.rules.value.TimestampFormat;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.UUID;
 import org.bson.BsonBinarySubType;
@@ -26,32 +28,32 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
     private static final int BINARY_HEADER_LENGTH = 5;
     private static final int UUID_LENGTH = 16;
 
-    static boolean isBlob(BsonCursor cursor) {
-        return cursor.type == BsonType.BINARY
-                && (cursor.readInt(cursor.valueOffset) != UUID_LENGTH
-                        || cursor.bytes[cursor.valueOffset + Integer.BYTES]
+    static boolean isBlob(BsonScanner cursor) {
+        return cursor.getType() == BsonType.BINARY
+                && (cursor.getInt(0) != UUID_LENGTH
+                        || cursor.getArray()[cursor.getValueOffset() + Integer.BYTES]
                                 != BsonBinarySubType.UUID_STANDARD.getValue());
     }
 
-    static void writeName(BsonCursor cursor, JsonOutput output) {
-        output.writeString(cursor.bytes, cursor.nameOffset, cursor.getNameLength());
+    static void writeName(BsonScanner cursor, JsonOutput output) {
+        output.writeString(cursor.getArray(), cursor.getNameOffset(), cursor.getNameLength());
         output.writeByte(':');
     }
 
     @Nullable
-    Object decodeValue(BsonCursor cursor) {
-        return switch (cursor.type) {
+    Object decodeValue(BsonScanner cursor) {
+        return switch (cursor.getType()) {
             case NULL, UNDEFINED, MIN_KEY, MAX_KEY, END_OF_DOCUMENT -> null;
-            case STRING, SYMBOL -> cursor.readString();
-            case INT32 -> (long) cursor.readInt(cursor.valueOffset);
-            case INT64 -> cursor.readLong();
-            case DOUBLE -> Numbers.narrowReal(Double.longBitsToDouble(cursor.readLong()));
-            case BOOLEAN -> SqlValues.fromBoolean(cursor.bytes[cursor.valueOffset] != 0);
+            case STRING, SYMBOL -> readString(cursor);
+            case INT32 -> (long) cursor.getInt(0);
+            case INT64 -> cursor.getLong(0);
+            case DOUBLE -> Numbers.narrowReal(Double.longBitsToDouble(cursor.getLong(0)));
+            case BOOLEAN -> SqlValues.fromBoolean(cursor.getArray()[cursor.getValueOffset()] != 0);
             case TIMESTAMP ->
                 Numbers.narrowInteger(
-                        UnsignedLong.fromLongBits(cursor.readLong()).bigIntegerValue());
+                        UnsignedLong.fromLongBits(cursor.getLong(0)).bigIntegerValue());
             case OBJECT_ID -> formatObjectId(cursor);
-            case DATE_TIME -> timestampFormat.formatMillis(cursor.readLong());
+            case DATE_TIME -> timestampFormat.formatMillis(cursor.getLong(0));
             case DECIMAL128 -> formatDecimal(cursor);
             case BINARY -> decodeBinary(cursor);
             case DOCUMENT, ARRAY, REGULAR_EXPRESSION, JAVASCRIPT, JAVASCRIPT_WITH_SCOPE, DB_POINTER -> {
@@ -63,11 +65,11 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
     }
 
     /** Writes the JSON form of {@link #decodeValue}. The element must not be a blob. */
-    void writeColumn(BsonCursor cursor, JsonOutput output) {
-        switch (cursor.type) {
-            case STRING, SYMBOL -> writeString(cursor, cursor.valueOffset, output);
-            case INT32 -> output.writeLong(cursor.readInt(cursor.valueOffset));
-            case INT64 -> output.writeLong(cursor.readLong());
+    void writeColumn(BsonScanner cursor, JsonOutput output) {
+        switch (cursor.getType()) {
+            case STRING, SYMBOL -> writeString(cursor, 0, output);
+            case INT32 -> output.writeLong(cursor.getInt(0));
+            case INT64 -> output.writeLong(cursor.getLong(0));
             case DOCUMENT, ARRAY -> {
                 output.beginEmbeddedJson();
                 writeNested(cursor, output, 1);
@@ -77,11 +79,11 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
         }
     }
 
-    private void writeNested(BsonCursor cursor, JsonOutput output, int depth) {
-        switch (cursor.type) {
-            case DOCUMENT, ARRAY -> writeContainer(cursor, cursor.valueOffset, output, depth);
+    private void writeNested(BsonScanner cursor, JsonOutput output, int depth) {
+        switch (cursor.getType()) {
+            case DOCUMENT, ARRAY -> writeContainer(cursor, output, depth);
             case BOOLEAN -> {
-                boolean value = cursor.bytes[cursor.valueOffset] != 0;
+                boolean value = cursor.getArray()[cursor.getValueOffset()] != 0;
                 output.writeAscii(hasJsonBooleans ? Boolean.toString(value) : value ? "1" : "0");
             }
             case REGULAR_EXPRESSION -> writeRegularExpression(cursor, output);
@@ -91,15 +93,15 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
         }
     }
 
-    private void writeContainer(BsonCursor parent, int start, JsonOutput output, int depth) {
+    private void writeContainer(BsonScanner parent, JsonOutput output, int depth) {
         if (depth > MAX_DEPTH) {
             throw new EvaluationException("nesting exceeds the depth limit of " + MAX_DEPTH);
         }
-        boolean isArray = parent.type == BsonType.ARRAY;
-        var cursor = new BsonCursor(parent.bytes, start, parent.valueEnd);
+        boolean isArray = parent.getType() == BsonType.ARRAY;
+        var cursor = parent.scanChildren();
         output.writeByte(isArray ? '[' : '{');
-        while (cursor.readElement()) {
-            if (cursor.type != BsonType.UNDEFINED && !isBlob(cursor)) {
+        while (cursor.nextElement()) {
+            if (cursor.getType() != BsonType.UNDEFINED && !isBlob(cursor)) {
                 if (!isArray) {
                     writeName(cursor, output);
                 }
@@ -112,31 +114,31 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
         output.closeContainer(isArray ? ']' : '}');
     }
 
-    private void writeCode(BsonCursor cursor, JsonOutput output, int depth) {
-        boolean hasScope = cursor.type == BsonType.JAVASCRIPT_WITH_SCOPE;
-        int codeOffset = cursor.valueOffset + (hasScope ? Integer.BYTES : 0);
+    private void writeCode(BsonScanner cursor, JsonOutput output, int depth) {
+        boolean hasScope = cursor.getType() == BsonType.JAVASCRIPT_WITH_SCOPE;
+
         writeKey('{', "code", output);
-        writeString(cursor, codeOffset, output);
+        writeString(cursor, hasScope ? Integer.BYTES : 0, output);
         writeKey(',', "scope", output);
         if (hasScope) {
-            writeContainer(cursor, codeOffset + Integer.BYTES + cursor.readInt(codeOffset), output, depth + 1);
+            writeContainer(cursor, output, depth + 1);
         } else {
             output.writeAscii("null");
         }
         output.writeByte('}');
     }
 
-    private static void writeRegularExpression(BsonCursor cursor, JsonOutput output) {
-        int optionsOffset = cursor.findTerminator(cursor.valueOffset) + 1;
+    private static void writeRegularExpression(BsonScanner cursor, JsonOutput output) {
+        int optionsOffset = BsonScanner.skipCString(cursor.getArray(), cursor.getValueOffset(), cursor.getValueEnd());
         writeKey('{', "pattern", output);
-        output.writeString(cursor.bytes, cursor.valueOffset, optionsOffset - 1 - cursor.valueOffset);
+        output.writeString(cursor.getArray(), cursor.getValueOffset(), optionsOffset - 1 - cursor.getValueOffset());
         writeKey(',', "options", output);
-        output.writeString(cursor.bytes, optionsOffset, cursor.valueEnd - 1 - optionsOffset);
+        output.writeString(cursor.getArray(), optionsOffset, cursor.getValueEnd() - 1 - optionsOffset);
         output.writeByte('}');
     }
 
-    private static void writePointer(BsonCursor cursor, JsonOutput output) {
-        String namespace = cursor.readString();
+    private static void writePointer(BsonScanner cursor, JsonOutput output) {
+        String namespace = readString(cursor);
         int dotIndex = namespace.indexOf('.');
         boolean isQualified = dotIndex >= 0 && dotIndex == namespace.lastIndexOf('.');
         writeKey('{', "collection", output);
@@ -157,29 +159,38 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
         output.writeByte(':');
     }
 
-    private static void writeString(BsonCursor cursor, int offset, JsonOutput output) {
-        output.writeString(cursor.bytes, offset + Integer.BYTES, cursor.readInt(offset) - 1);
+    private static void writeString(BsonScanner cursor, int offsetInValue, JsonOutput output) {
+        output.writeString(
+                cursor.getArray(),
+                cursor.getValueOffset() + offsetInValue + Integer.BYTES,
+                cursor.getInt(offsetInValue) - 1);
     }
 
-    private static String formatObjectId(BsonCursor cursor) {
-        return HexFormat.of().formatHex(cursor.bytes, cursor.valueEnd - BsonCursor.OBJECT_ID_LENGTH, cursor.valueEnd);
+    private static String readString(BsonScanner cursor) {
+        int offset = cursor.getValueOffset() + Integer.BYTES;
+        int length = cursor.getInt(0) - 1;
+        JsonOutput.checkUtf8(cursor.getArray(), offset, length);
+        return new String(cursor.getArray(), offset, length, UTF_8);
     }
 
-    private static String formatDecimal(BsonCursor cursor) {
-        long highBits =
-                ByteBuffer.wrap(cursor.bytes).order(ByteOrder.LITTLE_ENDIAN).getLong(cursor.valueOffset + Long.BYTES);
-        return Decimal128.fromIEEE754BIDEncoding(highBits, cursor.readLong()).toString();
+    private static String formatObjectId(BsonScanner cursor) {
+        return HexFormat.of()
+                .formatHex(cursor.getArray(), cursor.getValueEnd() - BsonScanner.OBJECT_ID_BYTES, cursor.getValueEnd());
     }
 
-    private static Object decodeBinary(BsonCursor cursor) {
-        Bytes content =
-                Bytes.wrap(cursor.bytes, cursor.valueOffset + BINARY_HEADER_LENGTH, cursor.readInt(cursor.valueOffset));
+    private static String formatDecimal(BsonScanner cursor) {
+        return Decimal128.fromIEEE754BIDEncoding(cursor.getLong(Long.BYTES), cursor.getLong(0))
+                .toString();
+    }
+
+    private static Object decodeBinary(BsonScanner cursor) {
+        Bytes content = Bytes.wrap(cursor.getArray(), cursor.getValueOffset() + BINARY_HEADER_LENGTH, cursor.getInt(0));
         if (!isBlob(cursor)) {
             ByteBuffer buffer = content.toByteBuffer();
             return new UUID(buffer.getLong(), buffer.getLong()).toString();
         }
         boolean repeatsLength =
-                cursor.bytes[cursor.valueOffset + Integer.BYTES] == BsonBinarySubType.OLD_BINARY.getValue()
+                cursor.getArray()[cursor.getValueOffset() + Integer.BYTES] == BsonBinarySubType.OLD_BINARY.getValue()
                         && content.length() >= Integer.BYTES;
         return repeatsLength ? content.slice(Integer.BYTES, content.length() - Integer.BYTES) : content;
     }

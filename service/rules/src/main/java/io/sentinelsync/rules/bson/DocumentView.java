@@ -1,6 +1,8 @@
 package io.sentinelsync.rules.bson;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rules.value.EvaluationException;
 import io.sentinelsync.rules.value.JsonOutput;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -15,7 +17,7 @@ public final class DocumentView {
     private final Bytes document;
     private final FieldTable fields;
     private final BsonTranscoder transcoder;
-    private final BsonCursor cursor;
+    private final BsonScanner cursor;
     /** Zero for a field that the scan has not reached. */
     private final int[] nameOffsets;
 
@@ -27,8 +29,8 @@ public final class DocumentView {
         this.document = document;
         this.fields = fields;
         this.transcoder = transcoder;
-        cursor = new BsonCursor(document);
-        scannedEnd = cursor.valueEnd;
+        cursor = new BsonScanner(document, DocumentView::createMalformedError);
+        scannedEnd = cursor.getValueEnd();
         nameOffsets = new int[fields.getSlotCount()];
         decodedValues = new Object[fields.getSlotCount()];
     }
@@ -60,8 +62,8 @@ public final class DocumentView {
     /** Returns the BSON type byte and the encoded value of a field in hexadecimal, or the empty string if it is missing. */
     public String formatRawValue(int slot) {
         return seekField(slot)
-                ? HexFormat.of().toHexDigits((byte) cursor.type.getValue())
-                        + HexFormat.of().formatHex(cursor.bytes, cursor.valueOffset, cursor.valueEnd)
+                ? HexFormat.of().toHexDigits((byte) cursor.getType().getValue())
+                        + HexFormat.of().formatHex(cursor.getArray(), cursor.getValueOffset(), cursor.getValueEnd())
                 : "";
     }
 
@@ -73,11 +75,11 @@ public final class DocumentView {
 
     /** Writes {@code "name":value,} for every field except blobs and {@code excludedSlots}. */
     public void writeFields(BitSet excludedSlots, boolean includesUnderscoreFields, JsonOutput output) {
-        var field = new BsonCursor(document);
-        while (field.readElement()) {
-            int slot = fields.findSlot(field.bytes, field.nameOffset, field.getNameLength());
+        var field = new BsonScanner(document, DocumentView::createMalformedError);
+        while (field.nextElement()) {
+            int slot = fields.findSlot(field.getArray(), field.getNameOffset(), field.getNameLength());
             if ((slot == FieldTable.NO_SLOT || !excludedSlots.get(slot))
-                    && (includesUnderscoreFields || field.bytes[field.nameOffset] != '_')
+                    && (includesUnderscoreFields || field.getArray()[field.getNameOffset()] != '_')
                     && !BsonTranscoder.isBlob(field)) {
                 BsonTranscoder.writeName(field, output);
                 transcoder.writeColumn(field, output);
@@ -88,23 +90,27 @@ public final class DocumentView {
 
     private boolean seekField(int slot) {
         if (nameOffsets[slot] != 0) {
-            if (cursor.nameOffset != nameOffsets[slot]) {
-                cursor.seekElement(nameOffsets[slot]);
+            if (cursor.getNameOffset() != nameOffsets[slot]) {
+                cursor.moveToElement(nameOffsets[slot]);
             }
             return true;
         }
         int terminatorOffset = document.offset() + document.length() - 1;
         while (scannedEnd < terminatorOffset) {
-            cursor.seekElement(scannedEnd + 1);
-            scannedEnd = cursor.valueEnd;
-            int scannedSlot = fields.findSlot(cursor.bytes, cursor.nameOffset, cursor.getNameLength());
+            cursor.moveToElement(scannedEnd + 1);
+            scannedEnd = cursor.getValueEnd();
+            int scannedSlot = fields.findSlot(cursor.getArray(), cursor.getNameOffset(), cursor.getNameLength());
             if (scannedSlot != FieldTable.NO_SLOT && nameOffsets[scannedSlot] == 0) {
-                nameOffsets[scannedSlot] = cursor.nameOffset;
+                nameOffsets[scannedSlot] = cursor.getNameOffset();
                 if (scannedSlot == slot) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private static RuntimeException createMalformedError(String violation) {
+        return new EvaluationException("malformed BSON: " + violation);
     }
 }

@@ -1,7 +1,7 @@
 package io.sentinelsync.source.mongo;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.source.BsonScanner;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
@@ -47,7 +47,7 @@ final class ChangeEventParser {
         BsonScanner documentKey = null;
         Bytes postImage = null;
         boolean isExcluded = false;
-        var field = new BsonScanner(event);
+        var field = RawBson.scanDocument(event);
         while (field.nextElement()) {
             if (field.hasName("_id")) {
                 token = field.getValue();

@@ -1,8 +1,8 @@
 package io.sentinelsync.source.mongo;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.source.BsonScanner;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.Chunk.ScannedDocument;
 import io.sentinelsync.source.DocumentKey;
@@ -200,11 +200,11 @@ final class CollectionScanner {
     }
 
     private static DocumentKey parseKey(Bytes document) {
-        return DocumentKey.fromElement(new BsonScanner(document).seekElement("_id"));
+        return DocumentKey.fromElement(RawBson.scanDocument(document).seekElement("_id"));
     }
 
     private static boolean hasTextInId(Bytes document) {
-        return containsText(new BsonScanner(document).seekElement("_id"));
+        return containsText(RawBson.scanDocument(document).seekElement("_id"));
     }
 
     private static boolean containsText(BsonScanner element) {

@@ -1,7 +1,8 @@
 package io.sentinelsync.source.mongo;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.source.BsonScanner;
+import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -31,7 +32,7 @@ final class EventMerger {
 
     void addEvents(int partIndex, List<Bytes> rawEvents) {
         for (Bytes raw : rawEvents) {
-            Bytes token = new BsonScanner(raw)
+            Bytes token = RawBson.scanDocument(raw)
                     .seekElement("_id")
                     .scanChildren()
                     .seekElement("_data")
@@ -69,7 +70,7 @@ final class EventMerger {
     }
 
     private static boolean isSentinel(Bytes raw) {
-        var field = new BsonScanner(raw);
+        var field = RawBson.scanDocument(raw);
         while (field.nextElement()) {
             if (field.hasName("ns")) {
                 BsonScanner name = field.scanChildren();

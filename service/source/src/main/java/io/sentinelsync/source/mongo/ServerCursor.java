@@ -1,7 +1,7 @@
 package io.sentinelsync.source.mongo;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.source.BsonScanner;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SourceException;
 import java.util.ArrayList;
@@ -98,7 +98,7 @@ final class ServerCursor implements AutoCloseable {
 
     private List<Bytes> parseReply(RawBsonDocument reply) {
         List<Bytes> documents = new ArrayList<>();
-        BsonScanner field = new BsonScanner(RawBson.encodeDocument(reply))
+        BsonScanner field = RawBson.scanDocument(RawBson.encodeDocument(reply))
                 .seekElement("cursor")
                 .scanChildren();
         while (field.nextElement()) {

@@ -2,8 +2,8 @@ package io.sentinelsync.simulator.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.source.BsonScanner;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
 import java.nio.ByteBuffer;
@@ -113,7 +113,7 @@ public final class RawDocuments {
 
     /** Returns a scanner positioned at the top-level field {@code asciiName}, or null if there is none. */
     public static @Nullable BsonScanner findElement(Bytes document, String asciiName) {
-        var scanner = new BsonScanner(document);
+        var scanner = RawBson.scanDocument(document);
         while (scanner.nextElement()) {
             if (scanner.hasName(asciiName)) {
                 return scanner;
@@ -125,7 +125,7 @@ public final class RawDocuments {
     /** Returns the value at {@code path} through nested documents, or null. A document is returned undecoded. */
     static @Nullable BsonValue findValue(Bytes document, List<String> path) {
         Bytes name = Bytes.fromUtf8(path.get(0));
-        var scanner = new BsonScanner(document);
+        var scanner = RawBson.scanDocument(document);
         while (scanner.nextElement()) {
             if (!scanner.getName().equals(name)) {
                 continue;
@@ -147,7 +147,7 @@ public final class RawDocuments {
 
     /** Returns the key of a document that is about to be stored. */
     public static DocumentKey readKey(Bytes document) {
-        BsonScanner id = new BsonScanner(document).seekElement(ID_FIELD);
+        BsonScanner id = RawBson.scanDocument(document).seekElement(ID_FIELD);
         BsonType type = id.getType();
         if (type == BsonType.ARRAY || type == BsonType.REGULAR_EXPRESSION || type == BsonType.UNDEFINED) {
             throw ServerCode.BAD_VALUE.createError("_id cannot have the type %s.", type);
@@ -174,7 +174,7 @@ public final class RawDocuments {
             throw ServerCode.OVERFLOW.createError("A document is nested deeper than %d levels.", MAX_DEPTH);
         }
         checkTerminator(document);
-        var scanner = new BsonScanner(document);
+        var scanner = RawBson.scanDocument(document);
         while (scanner.nextElement()) {
             if (scanner.getType().isContainer()) {
                 checkStructure(scanner.getValue(), depth + 1);
@@ -192,7 +192,7 @@ public final class RawDocuments {
     }
 
     private static void visitElements(Bytes document, BiConsumer<String, Bytes> visitor) {
-        var scanner = new BsonScanner(document);
+        var scanner = RawBson.scanDocument(document);
         int startOffset = document.offset() + Integer.BYTES;
         while (scanner.nextElement()) {
             Bytes value = scanner.getValue();

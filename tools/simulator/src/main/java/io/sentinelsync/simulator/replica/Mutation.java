@@ -2,13 +2,13 @@ package io.sentinelsync.simulator.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.simulator.query.RawDocuments;
-import io.sentinelsync.source.BsonScanner;
 import java.util.Arrays;
 import java.util.List;
 import org.bson.BsonType;

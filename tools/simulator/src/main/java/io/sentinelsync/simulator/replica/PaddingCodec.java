@@ -1,5 +1,6 @@
 package io.sentinelsync.simulator.replica;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
@@ -7,7 +8,7 @@ import io.sentinelsync.simulator.BaseData;
 import io.sentinelsync.simulator.DocumentGenerator;
 import io.sentinelsync.simulator.SeededCollection;
 import io.sentinelsync.simulator.query.RawDocuments;
-import io.sentinelsync.source.BsonScanner;
+import io.sentinelsync.source.RawBson;
 import java.util.List;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +117,7 @@ public final class PaddingCodec {
 
     private static Bytes findLargestValue(Bytes document) {
         Bytes largest = Bytes.EMPTY;
-        for (var scanner = new BsonScanner(document); scanner.nextElement(); ) {
+        for (var scanner = RawBson.scanDocument(document); scanner.nextElement(); ) {
             Bytes value = scanner.getValue();
             largest = value.length() > largest.length() ? value : largest;
         }

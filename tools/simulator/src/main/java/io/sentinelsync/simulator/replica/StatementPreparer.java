@@ -1,12 +1,12 @@
 package io.sentinelsync.simulator.replica;
 
 import com.google.common.collect.ImmutableSet;
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.simulator.query.Filter;
 import io.sentinelsync.simulator.query.SeededDocuments;
 import io.sentinelsync.simulator.replica.ChangeEncoder.DocumentChange;
 import io.sentinelsync.simulator.replica.SourceState.StoredCollection;
-import io.sentinelsync.source.BsonScanner;
 import io.sentinelsync.source.DocumentKey;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -1,7 +1,7 @@
 package io.sentinelsync.simulator.replica;
 
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.source.BsonScanner;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;

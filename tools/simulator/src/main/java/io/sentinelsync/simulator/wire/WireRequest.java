@@ -6,11 +6,12 @@ import com.google.common.collect.ImmutableSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.simulator.query.RawDocuments;
 import io.sentinelsync.simulator.query.ServerCode;
-import io.sentinelsync.source.BsonScanner;
+import io.sentinelsync.source.RawBson;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonType;
@@ -60,7 +61,7 @@ record WireRequest(int requestId, int opCode, int flags, Bytes payload) {
                 }
             }
         }
-        if (body == null || !new BsonScanner(body).nextElement()) {
+        if (body == null || !RawBson.scanDocument(body).nextElement()) {
             throw ServerCode.FAILED_TO_PARSE.createError("The message has no command document.");
         }
         Bytes options = body;

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sentinelsync</groupId>
+    <artifactId>sentinel-sync</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>sentinel-sync-bson</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.sentinelsync</groupId>
+      <artifactId>sentinel-sync-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mongodb</groupId>
+      <artifactId>bson</artifactId>
+    </dependency>
+  </dependencies>
+</project>

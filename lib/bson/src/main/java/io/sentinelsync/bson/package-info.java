@@ -1,0 +1,2 @@
+/** Reads BSON in place, without decoding it. */
+package io.sentinelsync.bson;
