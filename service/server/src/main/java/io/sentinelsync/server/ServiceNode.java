@@ -26,6 +26,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.gateway.service.GatewayService;
 import io.sentinelsync.ingest.IngestService;
+import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.replicator.service.HeadSampler;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.replicator.service.ReplicatorService;
@@ -100,6 +101,8 @@ public final class ServiceNode implements AutoCloseable {
         Metadata metadata = cluster.metadata();
         EventLog events = member.getEventLog();
         TraceLog trace = member.getTraceLog();
+        RaftHost raftHost = member.getRaftHost();
+        String database = config.source().database();
         Future<?> compactionLimit = PeriodicTasks.scheduleTask(
                 rpc.getEventLoops(),
                 () -> rocks.limitCompactions(member.getDiskBudget().getSpareBytes()),
@@ -107,7 +110,7 @@ public final class ServiceNode implements AutoCloseable {
                 200,
                 TimeUnit.MILLISECONDS);
         addService(() -> compactionLimit.cancel(false));
-        FeedClient feeds = addService(FeedClient.start(cluster, member.getRaftHost(), meters, trace));
+        FeedClient feeds = addService(FeedClient.start(cluster, raftHost, meters, trace));
         SentinelService sentinel = addService(SentinelService.start(
                 cluster,
                 events,
@@ -119,7 +122,7 @@ public final class ServiceNode implements AutoCloseable {
                 config.sentinel()));
         Source source = sentinel.guardSource(unguardedSource);
         if (config.cluster().roles().contains(Role.STORAGE)) {
-            addService(StorageService.start(
+            addService(new StorageService(
                     cluster,
                     events,
                     meters,
@@ -143,7 +146,7 @@ public final class ServiceNode implements AutoCloseable {
                     config.replicator().getSpoolSettings()));
             addService(ReplicatorService.start(
                     cluster,
-                    member.getRaftHost(),
+                    raftHost,
                     events,
                     meters,
                     trace,
@@ -158,22 +161,19 @@ public final class ServiceNode implements AutoCloseable {
                     config.replicator()));
         }
         addService(new HeadSampler(metadata, source));
-        addService(PartitionController.start(cluster, events, meters, feeds, config.storage()));
+        addService(new PartitionController(cluster, events, meters, feeds, config.storage()));
         var buckets = new StorageClient(cluster);
         addService(new MigrationController(
-                cluster,
-                events,
-                feeds,
-                new StreamComparison(cluster, feeds, buckets, config.source().database())));
+                cluster, events, feeds, new StreamComparison(cluster, feeds, buckets, database)));
         GatewayService gateway = config.gateway() == null
                 ? null
                 : addService(GatewayService.start(cluster, meters, trace, feeds, buckets, sentinel, config.gateway()));
         var userSampler = new UserSampler(cluster);
         userSampler.registerGateway(gateway);
-        NodeReporter reporter = addService(
-                new NodeReporter(cluster, member.getRaftHost(), meters, config.createProfile(), gateway, sentinel));
+        NodeReporter reporter =
+                addService(new NodeReporter(cluster, raftHost, meters, config.createProfile(), gateway, sentinel));
         addService(() -> CompletableFuture.allOf(
-                        member.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
+                        raftHost.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
                 .join());
 
         addService(metadata.subscribe(snapshot -> {
@@ -197,9 +197,9 @@ public final class ServiceNode implements AutoCloseable {
                                 source,
                                 feeds,
                                 buckets,
-                                config.source().database(),
+                                database,
                                 config.replicator().scanBytesPerSecond()),
-                        config.source().database()),
+                        database),
                 status,
                 sentinel);
         routes.addStreamRoutes(metadata, new ReplicatorClient(cluster), storage);
@@ -210,7 +210,7 @@ public final class ServiceNode implements AutoCloseable {
                         events,
                         feeds,
                         source,
-                        config.source().database(),
+                        database,
                         rocks,
                         config.cluster().dataDirectory().resolve("verify"))));
         routes.addClusterRoutes(metadata, events, sentinel);

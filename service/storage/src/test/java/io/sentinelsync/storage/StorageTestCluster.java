@@ -61,7 +61,7 @@ final class StorageTestCluster implements AutoCloseable {
         this.directory = directory;
         metadata.update((snapshot, changes) -> changes.put(
                 StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
-        controller = PartitionController.start(
+        controller = new PartitionController(
                 coordinator, events, new SimpleMeterRegistry(), feeds, createSettings("coordinator"));
         admin = new StorageAdmin(coordinator, feeds, createSettings("coordinator"));
     }
@@ -79,7 +79,7 @@ final class StorageTestCluster implements AutoCloseable {
                 cluster.nodeId(),
                 new Node(
                         cluster,
-                        StorageService.start(
+                        new StorageService(
                                 cluster,
                                 events,
                                 new SimpleMeterRegistry(),

@@ -22,7 +22,7 @@ class ArchitectureTest {
     private static final ImmutableMap<String, String> ALLOWED_IMPORTS = ImmutableMap.<String, String>builder()
             .put("core", "")
             .put("bson", "")
-.put("rpc", "")
+            .put("rpc", "")
             .put("raft", "rpc")
             .put("rocksdb", "")
             .put("rules", "bson")

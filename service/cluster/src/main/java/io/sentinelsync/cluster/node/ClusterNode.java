@@ -103,11 +103,6 @@ public final class ClusterNode implements AutoCloseable {
         return node;
     }
 
-    /** Prepares a graceful stop: see {@link RaftHost#handOverLeadership}. Completes within about a second. */
-    public CompletableFuture<Void> handOverLeadership() {
-        return raftHost.handOverLeadership();
-    }
-
     public ClusterClient getClient() {
         return client;
     }

@@ -201,7 +201,7 @@ class ClusterNodeTest {
         try (var cluster = TestCluster.start(directory, 3)) {
             awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());
             int coordinator = cluster.awaitCoordinator();
-            cluster.getNode(coordinator).handOverLeadership().join();
+            cluster.getNode(coordinator).getRaftHost().handOverLeadership().join();
             assertThat(cluster.awaitCoordinator()).isNotEqualTo(coordinator);
         }
     }

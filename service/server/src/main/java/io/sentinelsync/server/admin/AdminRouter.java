@@ -53,7 +53,7 @@ public final class AdminRouter {
             500, List.of(CoreError.INTERNAL_ERROR));
 
     /** A handler's result that is not JSON. */
-    public record Response(int status, String contentType, Bytes body) {
+    record Response(int status, String contentType, Bytes body) {
         static Response fromFailure(ServiceException failure) {
             int status = CODES_BY_STATUS.entrySet().stream()
                     .filter(entry ->
@@ -112,7 +112,7 @@ public final class AdminRouter {
     }
 
     /** Adds a route that answers with an empty JSON object. */
-    public void addCommand(String pattern, Consumer<AdminRequest> handler) {
+    void addCommand(String pattern, Consumer<AdminRequest> handler) {
         addRoute(pattern, request -> {
             handler.accept(request);
             return Map.of();
@@ -120,7 +120,7 @@ public final class AdminRouter {
     }
 
     /** Adds a route that needs no token, and so must reveal nothing about the cluster. */
-    public void addPublicRoute(String pattern, Function<AdminRequest, ?> handler) {
+    void addPublicRoute(String pattern, Function<AdminRequest, ?> handler) {
         routes.add(new Route(SEGMENTS.splitToList(pattern), true, handler));
     }
 

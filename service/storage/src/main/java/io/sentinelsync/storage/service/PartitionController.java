@@ -61,17 +61,12 @@ public final class PartitionController implements AutoCloseable {
     private final AtomicInteger underReplicatedCount = new AtomicInteger();
     private long plannedMetadataVersion = -1;
 
-    public static PartitionController start(
+    public PartitionController(
             ClusterClient cluster, EventLog events, MeterRegistry meters, Feeds feeds, StorageSettings settings) {
-        return new PartitionController(cluster, events, meters, feeds, settings.copyCount());
-    }
-
-    private PartitionController(
-            ClusterClient cluster, EventLog events, MeterRegistry meters, Feeds feeds, int copyCount) {
         this.cluster = cluster;
         this.events = events;
         this.feeds = feeds;
-        this.copyCount = copyCount;
+        copyCount = settings.copyCount();
         meters.gauge("sentinelsync.storage.underreplicated.partitions", underReplicatedCount);
         scheduleStep(this::planOwners, Duration.ofMillis(100));
         scheduleStep(this::inspectCopies, INSPECTION_INTERVAL);

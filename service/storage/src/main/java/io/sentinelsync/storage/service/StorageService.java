@@ -65,21 +65,7 @@ public final class StorageService implements AutoCloseable {
     @GuardedBy("this")
     private boolean closed;
 
-    public static StorageService start(
-            ClusterClient cluster,
-            EventLog events,
-            MeterRegistry meters,
-            DiskBudget diskBudget,
-            BackgroundBudget backgroundBudget,
-            Consumer<Throwable> onFatalError,
-            Feeds feeds,
-            RocksResources resources,
-            StorageSettings settings) {
-        return new StorageService(
-                cluster, events, meters, diskBudget, backgroundBudget, onFatalError, feeds, resources, settings);
-    }
-
-    private StorageService(
+    public StorageService(
             ClusterClient cluster,
             EventLog events,
             MeterRegistry meters,

@@ -91,7 +91,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
                 Duration.ofDays(30),
                 100_000_000,
                 Duration.ofDays(1));
-        addService(StorageService.start(
+        addService(new StorageService(
                 client,
                 cluster.getEventLog(),
                 meters,
@@ -101,7 +101,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
                 feeds,
                 rocks,
                 storageSettings));
-        addService(PartitionController.start(client, cluster.getEventLog(), meters, feeds, storageSettings));
+        addService(new PartitionController(client, cluster.getEventLog(), meters, feeds, storageSettings));
 
         StreamPlacement placement = awaitPlacement();
         ExecutorService flusher = Executors.newCachedThreadPool(DaemonThreads.createFactory("index-flush-%d"));

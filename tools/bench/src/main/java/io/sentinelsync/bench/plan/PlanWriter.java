@@ -19,7 +19,6 @@ import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.Urls;
 import io.sentinelsync.localcluster.ClusterFiles;
 import io.sentinelsync.localcluster.ClusterFiles.NodeAddresses;
 import io.sentinelsync.raft.Member;
