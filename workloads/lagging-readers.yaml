@@ -16,7 +16,7 @@ source:
   document_write_limit_per_s: 500
   retention_s: 13
   # 1.1 times the change events of the writers, edits and bumps, so a reader makes up 1 s of lag in 10 s.
-  connection_mb_s: 1.28
+  connection_mb_s: 4.58
   snapshot_read_mb_s: 800
   empty_batch_token: false
 
@@ -24,13 +24,13 @@ topology:
   tablets: 2000
   region_count: 20
   region_weights: [12, 8, 7, 6, 6, 5, 5, 5, 5, 5, 4, 4, 4, 4, 4, 4, 3, 3, 3, 3]
-  crew_size: {distribution: uniform, min: 10, max: 30}
+  crew_size: {distribution: uniform, min: 3, max: 7}
 
 collections:
 - name: shifts
   scope: crew
-  documents_per_owner: 40
-  size_bytes: 2000
+  documents_per_owner: 10
+  size_bytes: 8000
   compression_ratio: 2.2
   fields: {starts: timestamp, vehicle: string, remark: text}
 
@@ -57,7 +57,7 @@ edits:
 - {name: technicians, cohorts: [probe], rate: [[0, 200]], collection_weights: {shifts: 1}}
 
 events:
-- {action: bulk_write, at_s: 10, over_s: 1, collection: shifts, count: 3700}
+- {action: bulk_write, at_s: 10, over_s: 1, collection: shifts, count: 3400}
 
 # The pause starts more than one retention period after the burst, when a spool that has copied nothing since has expired.
 faults:

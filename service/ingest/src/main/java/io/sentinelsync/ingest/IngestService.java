@@ -48,7 +48,6 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Source;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +59,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,7 +68,7 @@ import org.slf4j.LoggerFactory;
 public final class IngestService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
 
-    private record RunningSpool(Spool spool, SpoolNode node, SpoolMeters meters) {}
+    private record RunningSpool(SpoolNode node, SpoolMeters meters) {}
 
     private final ClusterClient cluster;
     private final EventLog events;
@@ -131,19 +129,19 @@ public final class IngestService implements AutoCloseable {
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
     }
 
-    /** Returns what opens the cursors of one leader of {@code streamId}. Opening a cursor blocks on the source. */
+    /** Returns what opens the cursors of one leader of {@code streamId}. */
     public CursorRouter createRouter(StreamId streamId, StreamId rulesId, CollectionFilter filter) {
         var direct = new CursorRouter.DirectSource() {
             @Override
             public CompletableFuture<?> prepareCollections() {
-                return CompletableFuture.runAsync(() -> source.checkCollections(filter), Runnable::run);
+                return CompletableFuture.runAsync(() -> source.checkCollections(filter), pool);
             }
 
             @Override
             public CompletableFuture<AsyncCursor> openCursor(@Nullable ResumeToken token) {
                 return CompletableFuture.supplyAsync(
                         () -> AsyncCursor.wrapCursor(source.openCursor(streamId, filter, token), pool, events -> {}),
-                        Runnable::run);
+                        pool);
             }
 
             @Override
@@ -153,8 +151,7 @@ public final class IngestService implements AutoCloseable {
 
             @Override
             public CompletableFuture<ParsedSentinel> readSentinel() {
-                return CompletableFuture.supplyAsync(
-                        () -> SentinelDocument.parse(source.readSentinel()), Runnable::run);
+                return CompletableFuture.supplyAsync(() -> SentinelDocument.parse(source.readSentinel()), pool);
             }
         };
         return new CursorRouter(streamId, rulesId, direct, environment);
@@ -167,10 +164,8 @@ public final class IngestService implements AutoCloseable {
         executor.shutdown();
         Uninterruptibles.awaitTerminationUninterruptibly(executor);
         RunningSpool current = running;
-        BooleanSupplier isHandedOver =
-                current == null ? () -> true : current.node().startHandover();
-        while (!isHandedOver.getAsBoolean()) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        if (current != null) {
+            current.node().handOverEvents().join();
         }
         stopSpool();
         pool.shutdown();
@@ -233,7 +228,7 @@ public final class IngestService implements AutoCloseable {
         streamFilters = ImmutableMap.copyOf(compiled);
         RunningSpool current = running;
         if (current == null) {
-            var spool = new Spool(directory, System.nanoTime());
+            var spool = new Spool(directory);
             var node = new SpoolNode(
                     cluster.nodeId(),
                     spool,
@@ -243,7 +238,7 @@ public final class IngestService implements AutoCloseable {
                     spoolSettings,
                     () -> computeMaxBytes(spool),
                     new SplittableRandom(new SecureRandom().nextLong()));
-            current = new RunningSpool(spool, node, new SpoolMeters(meters, node::getStatus));
+            current = new RunningSpool(node, new SpoolMeters(meters, node::getStatus));
             running = current;
         } else if (!streamFilters.equals(previous)) {
             current.node().setStreamFilters(streamFilters);
@@ -304,7 +299,6 @@ public final class IngestService implements AutoCloseable {
             running = null;
             current.meters().close();
             current.node().close();
-            current.spool().flushSegments(System.nanoTime());
         }
     }
 

@@ -7,7 +7,7 @@ import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.sentinel.Stamp;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -102,9 +102,9 @@ class IngestLivenessTest extends ScenarioTestBase {
         spools.forEach(ModelSpool::startSpool);
         writeFor(Duration.ofSeconds(2));
 
-        BooleanSupplier isHandedOver = spools.get(2).startHandover();
+        CompletableFuture<?> handover = spools.get(2).handOverEvents();
         loop.scheduleTask(Duration.ofSeconds(2), () -> spools.get(2).refusesCopies = false);
-        while (!isHandedOver.getAsBoolean()) {
+        while (!handover.isDone()) {
             writeFor(WRITE_INTERVAL);
         }
         spools.get(2).crashSpool();

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Runs the production {@link SpoolNode} on a model disk, the model source and the simulated network. */
@@ -66,7 +65,7 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
         if (process == null || process.isCrashed()) {
             Spool spool;
             try {
-                spool = new Spool(disk, simulation.loop.getNanos());
+                spool = new Spool(disk);
             } catch (ServiceException e) {
                 simulation.loop.scheduleTask(Duration.ofSeconds(1), this::startSpool);
                 return;
@@ -97,8 +96,8 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
         }
     }
 
-    BooleanSupplier startHandover() {
-        return node.startHandover();
+    CompletableFuture<?> handOverEvents() {
+        return node.handOverEvents();
     }
 
     /** Makes the spool's present and future cursors deliver each event only after {@code newLag}. */

@@ -1,6 +1,7 @@
 package io.sentinelsync.ingest.protocol;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
@@ -14,8 +15,11 @@ import io.sentinelsync.ingest.protocol.SpoolMethods.SilenceReport;
 import io.sentinelsync.ingest.protocol.SpoolMethods.StreamPosition;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SpoolError;
+import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.ResumeToken;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +40,7 @@ public final class CursorRouter {
     /** If the stream reopens a cursor on the spools that has not advanced for this long, it asks about their readers. */
     private static final long SILENCE_NANOS = FailureTimeouts.scaleMillis(1000).toNanos();
 
-    private enum Route {
-        SPOOLS,
-        SOURCE,
-        SPOOLS_IF_READER_IS_LIVE
-    }
-
-    /** The source as one stream uses it. The calls may block their caller. */
+    /** The source as one stream uses it. No call blocks. */
     public interface DirectSource extends SentinelAccess {
         /** Fails if the source, or one of the stream's collections, cannot be replicated. */
         CompletableFuture<?> prepareCollections();
@@ -60,10 +59,6 @@ public final class CursorRouter {
     /** The last cursor, if it reads the spools. */
     @GuardedBy("this")
     private @Nullable SpoolCursor spoolCursor;
-
-    /** Whether the last cursor was for a stream with no position, and found no reader to start from. */
-    @GuardedBy("this")
-    private boolean foundNoReader;
 
     @GuardedBy("this")
     private @Nullable SentinelId lastStart;
@@ -85,65 +80,72 @@ public final class CursorRouter {
     }
 
     /** Opens a cursor that delivers the sentinel event of {@code start} again, or that starts at about the present. */
-    public CompletableFuture<AsyncCursor> openCursor(@Nullable ResumePoint start) {
-        SentinelId sentinel = start == null ? null : start.sentinel();
-        Route route;
-        long openIndex;
-        synchronized (this) {
-            route = chooseRoute(sentinel);
-            openIndex = ++openCount;
+    public synchronized CompletableFuture<AsyncCursor> openCursor(@Nullable ResumePoint start) {
+        SentinelId position = start == null ? null : start.sentinel();
+        if (!Objects.equals(position, lastStart)) {
+            lastStart = position;
+            rejectedSpools.clear();
         }
-        if (route == Route.SPOOLS_IF_READER_IS_LIVE && sentinel != null) {
-            return isReaderExpected(sentinel)
-                    .thenCompose(isExpected ->
-                            isExpected ? openSpoolCursor(sentinel, openIndex, true) : openDirectCursor(start));
+        SpoolCursor previous = spoolCursor;
+        spoolCursor = null;
+        lackingSpools = previous == null ? List.of() : previous.listSpoolsLacking(position);
+        long openIndex = ++openCount;
+        if (listUnrejectedSpools().isEmpty() || (previous != null && previous.isExhausted())) {
+            return openDirectCursor(start);
         }
-        return route == Route.SPOOLS ? openSpoolCursor(sentinel, openIndex, false) : openDirectCursor(start);
+        boolean isSilent = previous != null && previous.getSilenceNanos() >= SILENCE_NANOS;
+        return source.prepareCollections()
+                .thenCompose(unused -> findSpoolStart(position, isSilent))
+                .thenCompose(first -> first.isEmpty()
+                        ? openDirectCursor(start)
+                        : completedFuture(createSpoolCursor(first.get(), openIndex, isSilent)));
     }
 
     /**
-     * Returns whether a live reader will deliver the events after {@code position}. After a restore from backup, a live
-     * reader is also behind the position, but so is the source's sentinel. If the source is too slow to return that, the
-     * stream keeps waiting.
+     * Returns where a cursor on the spools starts, or nothing if no live reader will deliver the stream's events. After a
+     * restore from backup, a live reader is also behind {@code position}, but so is the source's sentinel. If the source is
+     * too slow to return that, the stream keeps waiting.
      */
-    private CompletableFuture<Boolean> isReaderExpected(SentinelId position) {
-        var report = new SilenceReport(rulesId, position);
-        CompletableFuture<Boolean> hasLiveReader = completedFuture(false);
-        for (NodeId node : environment.listSpools()) {
-            hasLiveReader = environment
-                    .callNode(node, SpoolMethods.REPORT_SILENCE, report, SpoolMethods.SHORT_TIMEOUT)
-                    .exceptionally(failure -> false)
-                    .thenCombine(hasLiveReader, Boolean::logicalOr);
+    private CompletableFuture<Optional<SentinelId>> findSpoolStart(@Nullable SentinelId position, boolean isSilent) {
+        if (position == null) {
+            return findHead(0, 0);
         }
-        // The calls of the source may block, which the thread of an RPC reply must not.
-        return hasLiveReader.thenComposeAsync(
-                isLive -> !isLive
+        if (!isSilent) {
+            return completedFuture(Optional.of(position));
+        }
+        return askSpools(SpoolMethods.REPORT_SILENCE, new SilenceReport(rulesId, position), isLive -> isLive, false)
+                .thenCompose(isLive -> !isLive
                         ? completedFuture(false)
                         : source.readSentinel()
                                 .thenApply(parsed -> parsed instanceof SentinelDocument current
                                         && current.epoch() == position.epoch()
                                         && current.counter() >= position.counter())
-                                .exceptionally(failure -> true),
-                environment.getExecutor());
+                                .exceptionally(failure -> true))
+                .thenApply(isExpected -> isExpected ? Optional.of(position) : Optional.empty());
+    }
+
+    private CompletableFuture<Optional<SentinelId>> findHead(long positionCounter, long knownCounter) {
+        var request = new HeadRequest(rulesId, positionCounter, knownCounter);
+        return askSpools(SpoolMethods.AWAIT_HEAD, request, Optional::isPresent, Optional.empty());
+    }
+
+    /** Completes with the first answer that {@code isAccepted}, or with {@code fallback} once all have answered or failed. */
+    private <Q, R> CompletableFuture<R> askSpools(
+            RpcMethod<Q, R> method, Q request, Predicate<R> isAccepted, R fallback) {
+        var result = new CompletableFuture<R>();
+        CompletableFuture<?>[] answers = environment.listSpools().stream()
+                        .map(node -> environment
+                                .callNode(node, method, request, SpoolMethods.SHORT_TIMEOUT)
+                                .thenApply(answer -> isAccepted.test(answer) && result.complete(answer)))
+                        .toArray(CompletableFuture<?>[]::new);
+        Futures.onCompletion(CompletableFuture.allOf(answers), (unused, failure) -> result.complete(fallback));
+        return result;
     }
 
     private CompletableFuture<AsyncCursor> openDirectCursor(@Nullable ResumePoint start) {
         SentinelId sentinel = start == null ? null : start.sentinel();
         return source.openCursor(start == null ? null : start.token())
-                .thenApply(cursor -> new DirectCursor(
-                        rulesId,
-                        new ImageVerifyingCursor(cursor, sentinel, source, environment),
-                        sentinel,
-                        environment));
-    }
-
-    private CompletableFuture<AsyncCursor> openSpoolCursor(
-            @Nullable SentinelId sentinel, long openIndex, boolean isSilent) {
-        return source.prepareCollections()
-                .thenCompose(unused -> sentinel == null
-                        ? HeadFinder.findHead(environment, new HeadRequest(rulesId, 0, 0))
-                        : completedFuture(Optional.of(sentinel)))
-                .thenApply(first -> createSpoolCursor(first.orElse(null), openIndex, isSilent));
+                .thenApply(cursor -> new DirectCursor(new ImageVerifyingCursor(cursor, sentinel, source, environment), sentinel));
     }
 
     /**
@@ -188,47 +190,81 @@ public final class CursorRouter {
     }
 
     @GuardedBy("this")
-    private Route chooseRoute(@Nullable SentinelId start) {
-        if (!Objects.equals(start, lastStart)) {
-            lastStart = start;
-            rejectedSpools.clear();
-        }
-        SpoolCursor previous = spoolCursor;
-        Route route = Route.SPOOLS;
-        if (foundNoReader || listUnrejectedSpools().isEmpty() || (previous != null && previous.isExhausted())) {
-            route = Route.SOURCE;
-        } else if (previous != null && previous.getSilenceNanos() >= SILENCE_NANOS) {
-            route = Route.SPOOLS_IF_READER_IS_LIVE;
-        }
-        lackingSpools = previous == null ? List.of() : previous.listSpoolsLacking(start);
-        spoolCursor = null;
-        foundNoReader = false;
-        return route;
-    }
-
-    @GuardedBy("this")
     private List<NodeId> listUnrejectedSpools() {
         List<NodeId> spools = new ArrayList<>(environment.listSpools());
         spools.removeAll(rejectedSpools);
         return spools;
     }
 
-    private synchronized AsyncCursor createSpoolCursor(@Nullable SentinelId start, long openIndex, boolean isSilent) {
+    private synchronized AsyncCursor createSpoolCursor(SentinelId start, long openIndex, boolean isSilent) {
         List<NodeId> spools = listUnrejectedSpools();
-        if (start == null || spools.isEmpty() || openIndex != openCount) {
-            foundNoReader |= openIndex == openCount;
-            throw new ServiceException(SpoolError.CURSOR_REROUTED, "No spool reads the stream's collections yet.");
+        if (spools.isEmpty() || openIndex != openCount) {
+            throw new ServiceException(SpoolError.CURSOR_REROUTED, "The placement or the stream's cursor has changed.");
         }
         // The streams divide themselves between the readers.
         NodeId firstChoice =
                 spools.get(Math.floorMod(streamId.value(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
         var cursor = new SpoolCursor(rulesId, start, firstChoice, rejectedSpools, environment);
         if (isSilent) {
-            // The stream's own timeout doubles, which would leave it waiting long after the last reader has become
-            // stuck.
+            // The stream's own timeout doubles, so it can expire long after the last reader has become stuck.
             environment.scheduleTask(SILENCE_NANOS * 5 / 4, () -> cursor.failIfSilent(SILENCE_NANOS));
         }
         spoolCursor = cursor;
         return cursor;
+    }
+
+    /** The stream's own cursor on the source. It fails with CURSOR_REROUTED once a reader can take over. */
+    private final class DirectCursor implements AsyncCursor {
+        private final AsyncCursor cursor;
+        private final @Nullable SentinelId start;
+        private CompletableFuture<Optional<SentinelId>> probe = completedFuture(Optional.empty());
+        private boolean hasDeliveredStart;
+
+        DirectCursor(AsyncCursor cursor, @Nullable SentinelId start) {
+            this.cursor = cursor;
+            this.start = start;
+            hasDeliveredStart = start == null;
+        }
+
+        @Override
+        public CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes) {
+            if (probe.getNow(Optional.empty()).isPresent()) {
+                return failedFuture(
+                        new ServiceException(SpoolError.CURSOR_REROUTED, "A spool has reached the stream."));
+            }
+            return cursor.fetchBatch(targetBytes).thenApply(this::probeSpools);
+        }
+
+        @Override
+        public boolean hasAdvanced() {
+            return cursor.hasAdvanced();
+        }
+
+        @Override
+        public void close() {
+            cursor.close();
+        }
+
+        /**
+         * Only a sentinel event that follows the start counts, because the spools have just failed to continue from the start.
+         * A cursor that skips the start must stay open until the stream's barrier arrives, at which the stream rejects it.
+         * One probe is in flight at a time, which a spool that cannot take over holds for {@link SpoolMethods#MAX_WAIT}.
+         */
+        private List<ChangeEvent> probeSpools(List<ChangeEvent> events) {
+            long lastCounter = 0;
+            for (ChangeEvent event : events) {
+                if (event instanceof SentinelChange change
+                        && SentinelDocument.parse(change.document()) instanceof SentinelDocument sentinel) {
+                    hasDeliveredStart |= sentinel.getId().equals(start);
+                    lastCounter = sentinel.counter();
+                }
+            }
+            boolean isProbeDue =
+                    hasDeliveredStart && probe.isDone() && probe.join().isEmpty();
+            if (isProbeDue && lastCounter > (start == null ? 0 : start.counter())) {
+                probe = findHead(lastCounter, lastCounter - 1);
+            }
+            return events;
+        }
     }
 }

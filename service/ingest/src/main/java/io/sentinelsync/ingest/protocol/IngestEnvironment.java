@@ -15,6 +15,13 @@ public interface IngestEnvironment {
     /** Runs {@code task}, which must not block, after {@code delayNanos}. */
     void scheduleTask(long delayNanos, Runnable task);
 
+    /** The result completes after {@code delayNanos}, on a thread that must not block. */
+    default CompletableFuture<?> createDelay(long delayNanos) {
+        var delay = new CompletableFuture<Boolean>();
+        scheduleTask(delayNanos, () -> delay.complete(true));
+        return delay;
+    }
+
     /** Returns an executor for tasks that can block. Its users limit their own tasks. */
     Executor getExecutor();
 

@@ -19,12 +19,14 @@ import io.sentinelsync.ingest.spool.Spool;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies from peers the segments that hold counters which the spool lacks, and offers its own in return. So a spool
- * without a cursor follows a reader, and a reader fills the gaps of its outages and of damaged files. Thread-safe.
+ * without a cursor follows a reader, and a reader fills the gaps of its outages and of damaged files. Thread-safe, but only
+ * one round of copying may run at a time.
  */
 final class SegmentCopier {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentCopier.class);
@@ -39,6 +41,11 @@ final class SegmentCopier {
     private final IngestEnvironment environment;
     private volatile boolean hasCopiedAll;
 
+    // The state of the round, whose steps run one after another.
+    private long firstCounter;
+    private long endCounter;
+    private boolean hasMoreToCopy;
+
     SegmentCopier(Spool spool, SpoolPeers peers, IngestEnvironment environment) {
         this.spool = spool;
         this.peers = peers;
@@ -50,131 +57,106 @@ final class SegmentCopier {
         return hasCopiedAll;
     }
 
-    /** Runs one round for the counters below {@code endCounter}, which only the local disk can fail. One may run at a time. */
-    CompletableFuture<?> copySegments(long firstCounter, long endCounter) {
-        var round = new Round(Math.max(firstCounter, spool.getEvictedCounter()), endCounter);
-        CompletableFuture<?> result = completedFuture(null);
-        for (NodeId peer : peers.listPeers()) {
-            result = result.thenCompose(unused -> round.copyFromPeer(peer));
-        }
-        return result.thenRun(() -> hasCopiedAll = !round.hasMoreToCopy);
+    /** Runs one round for the counters from {@code first} up to {@code end}. Only the local disk can fail it. */
+    CompletableFuture<?> copySegments(long first, long end) {
+        firstCounter = Math.max(first, spool.getEvictedCounter());
+        endCounter = end;
+        hasMoreToCopy = false;
+        return runInTurn(peers.listPeers(), peer -> copyFromPeer(peer.node()))
+                .thenRun(() -> hasCopiedAll = !hasMoreToCopy);
     }
 
     CompletableFuture<Offer> offerSegments(OfferRequest request) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    RangeSet<Long> missing =
-                            TreeRangeSet.create(Lists.transform(request.missingCounters(), CounterRange::toRange));
-                    List<SegmentSummary> offered =
-                            spool
-                                    .listSegments(segment -> missing.intersects(
-                                            getStoredCounters(segment).toRange()))
-                                    .stream()
-                                    .limit(MAX_OFFERED_SEGMENTS)
-                                    .map(segment -> new SegmentSummary(
-                                            segment.getHeader().id(),
-                                            getStoredCounters(segment),
-                                            segment.getStoredBytes()))
-                                    .toList();
-                    return new Offer(offered, spool.getRecordingCounter());
-                },
-                environment.getExecutor());
+        return CompletableFuture.supplyAsync(() -> createOffer(request), environment.getExecutor());
+    }
+
+    private Offer createOffer(OfferRequest request) {
+        RangeSet<Long> missing = TreeRangeSet.create(Lists.transform(request.missingCounters(), CounterRange::toRange));
+        List<SegmentSummary> offered = spool.listSegments(segment -> true).stream()
+                .map(segment -> new SegmentSummary(
+                        segment.getHeader().id(),
+                        new CounterRange(segment.getFirstCounter(), segment.getLastStoredCounter()),
+                        segment.getFile().getSize()))
+                .filter(summary -> missing.intersects(summary.counters().toRange()))
+                .limit(MAX_OFFERED_SEGMENTS)
+                .toList();
+        return new Offer(offered, spool.getRecordingCounter());
     }
 
     CompletableFuture<Bytes> readBlocks(BlockRequest request) {
         Segment segment = spool.getSegment(request.segmentId());
         return CompletableFuture.supplyAsync(
-                () -> segment == null ? Bytes.EMPTY : segment.readBlocks(request.offset(), MAX_REPLY_BYTES),
+                () -> segment == null ? Bytes.EMPTY : segment.getFile().readBlocks(request.offset(), MAX_REPLY_BYTES),
                 environment.getExecutor());
     }
 
-    private static CounterRange getStoredCounters(Segment segment) {
-        return new CounterRange(segment.getFirstCounter(), segment.getLastStoredCounter());
+    /** The counters of which only {@code peer} has a copy come first. */
+    private CompletableFuture<?> copyFromPeer(NodeId peer) {
+        RangeSet<Long> missing = findMissingCounters();
+        RangeSet<Long> sole = peers.subtractHeldCounters(missing, peer);
+        return copyCounters(peer, sole)
+                .thenCompose(first -> first.segments().size() == MAX_OFFERED_SEGMENTS || sole.equals(missing)
+                        ? completedFuture(first)
+                        : copyCounters(peer, findMissingCounters()))
+                // Later counters come from the first peer that is recording, so the other reader's are not copied too.
+                .thenAccept(offer -> endCounter = Math.min(endCounter, offer.recordingCounter()))
+                .exceptionally(failure -> {
+                    if (ServiceException.unwrapFailure(failure) instanceof UncheckedIOException diskFailure) {
+                        throw diskFailure;
+                    }
+                    LOG.debug("The spool could not copy from peer={}.", peer, failure);
+                    hasMoreToCopy = true;
+                    return null;
+                });
     }
 
-    /** The state of one round, whose steps run one after another. */
-    private final class Round {
-        private final long firstCounter;
-
-        /** Later counters come from the first peer that is recording, so the other reader's are not copied as well. */
-        private long endCounter;
-
-        private boolean hasMoreToCopy;
-
-        Round(long firstCounter, long endCounter) {
-            this.firstCounter = firstCounter;
-            this.endCounter = endCounter;
+    private CompletableFuture<Offer> copyCounters(NodeId peer, RangeSet<Long> counters) {
+        if (counters.isEmpty()) {
+            return completedFuture(new Offer(List.of(), Long.MAX_VALUE));
         }
+        var request = new OfferRequest(CounterRange.listRanges(counters));
+        return environment
+                .callNode(peer, SpoolMethods.OFFER_SEGMENTS, request, SpoolMethods.TIMEOUT)
+                .thenComposeAsync(
+                        offer -> copyOffer(peer, offer).thenApply(unused -> offer), environment.getExecutor());
+    }
 
-        /** The counters of which only {@code peer} has a copy come first. */
-        CompletableFuture<?> copyFromPeer(NodeId peer) {
-            RangeSet<Long> missing = findMissingCounters();
-            RangeSet<Long> sole = peers.subtractHeldCounters(missing, peer);
-            return requestOffer(peer, sole)
-                    .thenCompose(first -> first.segments().size() == MAX_OFFERED_SEGMENTS || sole.equals(missing)
-                            ? completedFuture(first)
-                            : requestOffer(peer, findMissingCounters()))
-                    .handle((offer, failure) -> {
-                        if (failure == null) {
-                            endCounter = Math.min(endCounter, offer.recordingCounter());
-                        } else if (ServiceException.unwrapFailure(failure)
-                                instanceof UncheckedIOException diskFailure) {
-                            throw diskFailure;
-                        } else {
-                            LOG.debug("The spool could not copy from peer={}.", peer, failure);
-                            hasMoreToCopy = true;
-                        }
-                        return null;
-                    });
+    private CompletableFuture<?> copyOffer(NodeId peer, Offer offer) {
+        hasMoreToCopy |= offer.segments().size() == MAX_OFFERED_SEGMENTS;
+        return runInTurn(
+                offer.segments(),
+                summary -> findMissingCounters().intersects(summary.counters().toRange())
+                        ? copySegment(peer, summary)
+                        : completedFuture(null));
+    }
+
+    private CompletableFuture<?> copySegment(NodeId peer, SegmentSummary summary) {
+        Segment copy = spool.getSegment(summary.segmentId());
+        var request = new BlockRequest(
+                summary.segmentId(), copy == null ? 0 : copy.getFile().getSize());
+        if (request.offset() >= summary.storedBytes()) {
+            return completedFuture(null);
         }
-
-        private CompletableFuture<Offer> requestOffer(NodeId peer, RangeSet<Long> counters) {
-            return counters.isEmpty()
-                    ? completedFuture(new Offer(List.of(), Long.MAX_VALUE))
-                    : environment
-                            .callNode(
-                                    peer,
-                                    SpoolMethods.OFFER_SEGMENTS,
-                                    new OfferRequest(CounterRange.listRanges(counters)),
-                                    SpoolMethods.TIMEOUT)
-                            .thenComposeAsync(
-                                    offer -> copyOffer(peer, offer).thenApply(unused -> offer),
-                                    environment.getExecutor());
-        }
-
-        private CompletableFuture<?> copyOffer(NodeId peer, Offer offer) {
-            hasMoreToCopy |= offer.segments().size() == MAX_OFFERED_SEGMENTS;
-            CompletableFuture<?> result = completedFuture(null);
-            for (SegmentSummary summary : offer.segments()) {
-                result = result.thenCompose(unused ->
-                        findMissingCounters().intersects(summary.counters().toRange())
+        return environment
+                .callNode(peer, SpoolMethods.READ_BLOCKS, request, SpoolMethods.TIMEOUT)
+                .thenComposeAsync(
+                        blocks -> blocks.length() > 0 && spool.appendCopy(request.segmentId(), request.offset(), blocks)
                                 ? copySegment(peer, summary)
-                                : completedFuture(null));
-            }
-            return result;
-        }
+                                : completedFuture(null),
+                        environment.getExecutor());
+    }
 
-        private CompletableFuture<?> copySegment(NodeId peer, SegmentSummary summary) {
-            long segmentId = summary.segmentId();
-            Segment copy = spool.getSegment(segmentId);
-            long offset = copy == null ? 0 : copy.getStoredBytes();
-            if (offset >= summary.storedBytes()) {
-                return completedFuture(null);
-            }
-            return environment
-                    .callNode(peer, SpoolMethods.READ_BLOCKS, new BlockRequest(segmentId, offset), SpoolMethods.TIMEOUT)
-                    .thenComposeAsync(
-                            blocks -> blocks.length() > 0
-                                            && spool.appendCopy(segmentId, offset, blocks, environment.getNanos())
-                                    ? copySegment(peer, summary)
-                                    : completedFuture(null),
-                            environment.getExecutor());
-        }
+    private RangeSet<Long> findMissingCounters() {
+        return spool.getHeldCounters()
+                .complement()
+                .subRangeSet(Range.closedOpen(firstCounter, Math.max(firstCounter, endCounter)));
+    }
 
-        private RangeSet<Long> findMissingCounters() {
-            return spool.getHeldCounters()
-                    .complement()
-                    .subRangeSet(Range.closedOpen(firstCounter, Math.max(firstCounter, endCounter)));
+    private static <T> CompletableFuture<?> runInTurn(List<T> items, Function<T, CompletableFuture<?>> step) {
+        CompletableFuture<?> result = completedFuture(null);
+        for (T item : items) {
+            result = result.thenCompose(unused -> step.apply(item));
         }
+        return result;
     }
 }

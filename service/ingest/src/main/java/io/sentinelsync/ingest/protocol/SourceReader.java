@@ -3,6 +3,7 @@ package io.sentinelsync.ingest.protocol;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Futures;
@@ -15,6 +16,7 @@ import io.sentinelsync.ingest.spool.Spool;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +37,9 @@ public final class SourceReader {
 
     private static final long BACKLOG_BYTES = 256 << 10;
     private static final long BARRIER_RESEND_NANOS = MILLISECONDS.toNanos(250);
-    private static final long UNHEALTHY_WAIT_NANOS = MILLISECONDS.toNanos(500);
+
+    /** Allows two read timeouts with their reopens, and leaves most of the source's retention to other cursors. */
+    private static final long STUCK_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
     /** The source as a reader uses it. No call blocks. */
     public interface SharedSource extends SentinelAccess {
@@ -56,17 +60,15 @@ public final class SourceReader {
     private final CursorSupervisor supervisor;
 
     @GuardedBy("this")
-    private final ReaderLiveness liveness;
-
-    @GuardedBy("this")
     private @Nullable ResumePoint resumePoint;
 
     /** While there is no resume point, the reader looks for one in the spool's events after this counter. */
     @GuardedBy("this")
     private long startCounter;
 
+    /** Null while the reader is stopped. */
     @GuardedBy("this")
-    private CollectionFilter coverage;
+    private @Nullable CollectionFilter coverage;
 
     @GuardedBy("this")
     private @Nullable SegmentRecorder recorder;
@@ -81,41 +83,49 @@ public final class SourceReader {
     @GuardedBy("this")
     private long nextBarrierNanos;
 
+    /** Since when the reader has expected events and received no new ones. It is in the future on an idle source. */
     @GuardedBy("this")
-    private @Nullable String problem;
+    private long waitingSinceNanos;
+
+    // Since the last new sentinel event: the events of this cursor, those of the furthest cursor, and the last failure.
+    @GuardedBy("this")
+    private long cursorEventCount;
 
     @GuardedBy("this")
-    private boolean isStopped;
+    private long maxEventCount;
 
-    /** The reader continues the spool's events after {@code startCounter}. {@code onEvents} runs after each batch. */
+    @GuardedBy("this")
+    private @Nullable ServiceException failure;
+
+    /** The reader starts stopped. {@code onEvents} runs after each batch. */
     SourceReader(
             Spool spool,
-            CollectionFilter coverage,
-            long startCounter,
             SharedSource source,
             IngestEnvironment environment,
             SpoolSettings settings,
             RandomGenerator random,
             Runnable onEvents) {
         this.spool = spool;
-        this.coverage = coverage;
         this.source = source;
         this.environment = environment;
         this.settings = settings;
         this.random = random;
         this.onEvents = onEvents;
-        this.startCounter = startCounter;
-        liveness = new ReaderLiveness(environment.getNanos());
         supervisor = new CursorSupervisor(
                 this::openCursor, this::closeCursor, settings.stallTimeout().toNanos(), environment.getNanos());
     }
 
-    /** Must be called periodically. With {@code skipsHeldEvents}, the reader reopens after the events that its spool has copied. */
-    synchronized void superviseCursor(CollectionFilter newCoverage, boolean skipsHeldEvents) {
-        if (isStopped) {
-            return;
-        }
+    /**
+     * Must be called periodically while the reader should run. A stopped reader continues the spool's events from {@code
+     * neededCounter}. With {@code skipsHeldEvents}, the reader reopens after the events that its spool has copied.
+     */
+    synchronized void superviseCursor(CollectionFilter newCoverage, long neededCounter, boolean skipsHeldEvents) {
         long nowNanos = environment.getNanos();
+        if (coverage == null) {
+            startCounter = Math.min(neededCounter, spool.getLastCounter()) - 1;
+            resetLiveness(nowNanos);
+            supervisor.markProgress();
+        }
         if (!newCoverage.equals(coverage) || (skipsHeldEvents && supervisor.isOpen())) {
             supervisor.closeCursor(nowNanos);
             coverage = newCoverage;
@@ -128,15 +138,23 @@ public final class SourceReader {
         requestBarrierIfDue(nowNanos);
     }
 
-    synchronized boolean isHealthy() {
-        return supervisor.isOpen()
-                && problem == null
-                && environment.getNanos() - sentinelDueNanos < UNHEALTHY_WAIT_NANOS;
+    synchronized boolean isRunning() {
+        return coverage != null;
     }
 
-    /** Returns whether the reader gets events from the source, however slowly. */
+    /**
+     * Returns whether the reader gets events from the source, however slowly. Other cursors replace only a reader that is
+     * not live, because each of them would make a slow source slower. A timeout can come from a slow source, but any other
+     * failure shows that the source does not serve this reader.
+     */
     synchronized boolean isLive() {
-        return liveness.isLive(environment.getNanos());
+        return isRunning()
+                && (failure == null || ServiceException.hasCode(failure, SourceError.SOURCE_TIMEOUT))
+                && environment.getNanos() - waitingSinceNanos < STUCK_TIMEOUT_NANOS;
+    }
+
+    synchronized boolean isHealthy() {
+        return supervisor.isOpen() && failure == null && isLive();
     }
 
     /**
@@ -145,8 +163,8 @@ public final class SourceReader {
      */
     synchronized void reportSilence() {
         long nowNanos = environment.getNanos();
-        liveness.expectSentinel(nowNanos);
-        if (!isStopped && sentinelDueNanos - nowNanos > 0) {
+        startWaiting(nowNanos);
+        if (sentinelDueNanos - nowNanos > 0) {
             expectSentinel(nowNanos);
         }
     }
@@ -160,37 +178,34 @@ public final class SourceReader {
         return resumePoint == null ? 0 : resumePoint.sentinel().counter();
     }
 
-    /** Returns the last failure, unless a sentinel event has arrived since. */
+    /** Returns the last failure, unless a new sentinel event has arrived since. */
     synchronized @Nullable String getProblem() {
-        return problem;
+        return failure == null ? null : failure.getCode() + ": " + failure.getMessage();
     }
 
     synchronized void stopReader() {
-        isStopped = true;
         supervisor.closeCursor(environment.getNanos());
+        coverage = null;
+        failure = null;
+        discardPosition();
     }
 
     private synchronized void openCursor(long cursorId) {
-        liveness.recordReopen();
+        cursorEventCount = 0;
         // The lookup in the spool can fail like the call of the source.
-        Futures.onCompletion(
-                completedFuture(coverage).thenCompose(selected -> source.openCursor(selected, startRecorder())),
-                (opened, failure) -> {
-                    if (failure == null) {
-                        startFetching(cursorId, opened);
-                    } else {
-                        handleFailure(cursorId, failure);
-                    }
-                });
+        completedFuture(requireNonNull(coverage))
+                .thenCompose(selected -> source.openCursor(selected, startRecorder(selected)))
+                .thenAccept(opened -> startFetching(cursorId, opened))
+                .exceptionally(cause -> handleFailure(cursorId, cause));
     }
 
     /** Returns the token from which the cursor reads the first events that the spool lacks, or null for the present. */
-    private synchronized @Nullable ResumeToken startRecorder() {
+    private synchronized @Nullable ResumeToken startRecorder(CollectionFilter selected) {
         if (resumePoint == null || spool.getHeldCounters().contains(getCounter())) {
             ResumePoint held = spool.findResumePoint(resumePoint == null ? startCounter : getCounter());
             resumePoint = held == null ? resumePoint : held;
         }
-        recorder = new SegmentRecorder(spool, coverage, resumePoint, settings.segmentBytes(), random);
+        recorder = new SegmentRecorder(spool, selected, resumePoint, settings.segmentBytes(), random);
         return resumePoint == null ? null : resumePoint.token();
     }
 
@@ -223,7 +238,7 @@ public final class SourceReader {
             return;
         }
         if (!hasCapacity()) {
-            environment.scheduleTask(10 * FETCH_INTERVAL_NANOS, () -> fetchBatch(cursorId, opened));
+            environment.scheduleTask(FETCH_INTERVAL_NANOS, () -> fetchBatch(cursorId, opened));
             return;
         }
         long startNanos = environment.getNanos();
@@ -236,10 +251,7 @@ public final class SourceReader {
                     environment.scheduleTask(
                             isBacklog ? 0 : Math.max(0, delayNanos), () -> fetchBatch(cursorId, opened));
                 })
-                .exceptionally(failure -> {
-                    handleFailure(cursorId, failure);
-                    return null;
-                });
+                .exceptionally(cause -> handleFailure(cursorId, cause));
     }
 
     private synchronized void recordEvents(long cursorId, List<ChangeEvent> events, boolean hasAdvanced) {
@@ -252,36 +264,61 @@ public final class SourceReader {
         ResumePoint previous = resumePoint;
         if (current.recordEvents(events, nowNanos)) {
             resumePoint = current.getResumePoint();
-            problem = null;
             supervisor.markProgress();
             expectSentinel(nowNanos + settings.keepaliveInterval().toNanos() * 5 / 4);
         }
         if (resumePoint != null && (previous == null || !resumePoint.sentinel().equals(previous.sentinel()))) {
-            liveness.recordNewSentinel(sentinelDueNanos);
-        } else {
-            liveness.recordBatch(events.size(), nowNanos);
-        }
-    }
-
-    private synchronized void handleFailure(long cursorId, Throwable wrapped) {
-        if (!supervisor.isCurrent(cursorId)) {
+            resetLiveness(sentinelDueNanos);
             return;
         }
-        long nowNanos = environment.getNanos();
-        ServiceException failure = ServiceException.from(wrapped);
-        boolean isPositionLost = SourceException.hasKind(failure, SourceException.Kind.POSITION_LOST);
-        if (problem == null || isPositionLost) {
-            LOG.warn("{}: The spool's cursor is reopened. {}", failure.getCode(), failure.getMessage());
+        // An empty batch means that the source skipped other writes. A reopened cursor first repeats events, which is
+        // no
+        // progress: the source may fail at the same event every time.
+        cursorEventCount += events.size();
+        if ((events.isEmpty() || cursorEventCount > maxEventCount) && nowNanos - waitingSinceNanos > 0) {
+            waitingSinceNanos = nowNanos;
         }
-        problem = failure.getCode() + ": " + failure.getMessage();
-        supervisor.recordFailure(failure, nowNanos);
-        liveness.recordFailure(failure, nowNanos);
+        maxEventCount = Math.max(maxEventCount, cursorEventCount);
+    }
+
+    private synchronized @Nullable Void handleFailure(long cursorId, Throwable wrapped) {
+        if (!supervisor.isCurrent(cursorId)) {
+            return null;
+        }
+        long nowNanos = environment.getNanos();
+        ServiceException cause = ServiceException.from(wrapped);
+        boolean isPositionLost = SourceException.hasKind(cause, SourceException.Kind.POSITION_LOST);
+        if (failure == null || isPositionLost) {
+            LOG.warn("{}: The spool's cursor is reopened. {}", cause.getCode(), cause.getMessage());
+        }
+        failure = cause;
+        supervisor.recordFailure(cause, nowNanos);
+        startWaiting(nowNanos);
         if (isPositionLost) {
-            startCounter = Math.max(startCounter, getCounter());
-            resumePoint = null;
-            spool.setHead(null);
+            discardPosition();
         }
         supervisor.openIfDue(nowNanos);
+        return null;
+    }
+
+    @GuardedBy("this")
+    private void discardPosition() {
+        startCounter = Math.max(startCounter, getCounter());
+        resumePoint = null;
+        spool.setHead(null);
+    }
+
+    @GuardedBy("this")
+    private void resetLiveness(long nextDueNanos) {
+        waitingSinceNanos = nextDueNanos;
+        cursorEventCount = 0;
+        maxEventCount = 0;
+        failure = null;
+    }
+
+    @GuardedBy("this")
+    private void startWaiting(long nowNanos) {
+        waitingSinceNanos = nowNanos + Math.min(0, waitingSinceNanos - nowNanos);
     }
 
     /** A reader that needs further sentinel events to start a segment asks for the next one at once. */

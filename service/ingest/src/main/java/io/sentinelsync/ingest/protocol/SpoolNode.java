@@ -31,8 +31,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +46,12 @@ import org.slf4j.LoggerFactory;
 public final class SpoolNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SpoolNode.class);
     private static final long REPLY_TIMER_NANOS = MILLISECONDS.toNanos(20);
-    private static final long FLUSH_NANOS = MILLISECONDS.toNanos(50);
-    private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(100);
-    private static final long COPY_NANOS = MILLISECONDS.toNanos(200);
-    private static final long PURGE_NANOS = SECONDS.toNanos(1);
+
+    /** The period of heartbeats, flushes and copies. */
+    private static final long SHORT_PERIOD_NANOS = MILLISECONDS.toNanos(100);
+
+    /** The period of syncs, purges and reads of the sentinel. */
+    private static final long LONG_PERIOD_NANOS = SECONDS.toNanos(1);
 
     /** The events of the last seconds are still being copied, so a single copy of them is normal. */
     private static final int SETTLING_PURGE_COUNT = 5;
@@ -67,22 +67,19 @@ public final class SpoolNode implements AutoCloseable {
 
     private final NodeId nodeId;
     private final Spool spool;
-    private final SourceReader.SharedSource source;
     private final IngestEnvironment environment;
-    private final SpoolSettings settings;
     private final LongSupplier maxBytes;
-    private final SplittableRandom random;
     private final SpoolPeers peers;
     private final SpoolServer server;
     private final SegmentCopier copier;
-    private final long startedAtNanos;
+    private final SourceReader reader;
     private final Map<StreamId, Long> streamCounters = new ConcurrentHashMap<>();
     private volatile Map<StreamId, StreamFilter> streamFilters;
-    private volatile @Nullable SourceReader reader;
     private volatile @Nullable String diskProblem;
     private volatile SpoolStatus status;
     private volatile List<CounterRange> heldCounters;
     private volatile long sourceCounter;
+    private volatile double bytesPerSecond;
     private volatile boolean isClosed;
 
     @GuardedBy("this")
@@ -90,9 +87,9 @@ public final class SpoolNode implements AutoCloseable {
 
     // Confined to the purge task.
     private final Queue<Long> recentCounters = EvictingQueue.create(SETTLING_PURGE_COUNT);
-    private long lastWrittenBytes;
-    private long lastPurgeNanos;
-    private double bytesPerSecond;
+
+    // Confined to the sync task.
+    private long lastSyncNanos;
 
     /** Starts the node's tasks. {@code maxBytes} returns the present limit of the spool's size. */
     public SpoolNode(
@@ -107,30 +104,26 @@ public final class SpoolNode implements AutoCloseable {
         this.nodeId = nodeId;
         this.spool = spool;
         this.streamFilters = streamFilters;
-        this.source = source;
         this.environment = environment;
-        this.settings = settings;
         this.maxBytes = maxBytes;
-        this.random = random;
         peers = new SpoolPeers(nodeId, environment);
         server = new SpoolServer(
                 spool, environment, streamId -> this.streamFilters.get(streamId), settings.fetchInterval());
         copier = new SegmentCopier(spool, peers, environment);
+        reader = new SourceReader(spool, source, environment, settings, random, server::answerRequests);
         heldCounters = CounterRange.listRanges(spool.getHeldCounters());
         recentCounters.add(0L);
-        startedAtNanos = environment.getNanos();
-        lastPurgeNanos = startedAtNanos;
-        status = new SpoolStatus(false, false, null, 0, 0, 0, 0, 0, 0, 0, heldCounters, List.of());
+        lastSyncNanos = environment.getNanos();
+        status = buildStatus(maxBytes.getAsLong());
         superviseReader();
         repeatTask(REPLY_TIMER_NANOS, server::answerRequests);
-        repeatTask(HEARTBEAT_NANOS, this::superviseReader);
-        repeatTask(FLUSH_NANOS, () -> spool.flushSegments(environment.getNanos()));
-        repeatTask(PURGE_NANOS, spool::syncSegments);
-        repeatTask(PURGE_NANOS, this::purgeSegments);
-        repeatTask(COPY_NANOS, () -> heldCounters = CounterRange.listRanges(spool.getHeldCounters()));
-        repeatAsyncTask(PURGE_NANOS, this::readSourceCounter);
+        repeatTask(SHORT_PERIOD_NANOS, this::superviseReader);
+        repeatTask(SHORT_PERIOD_NANOS, spool::flushSegments);
+        repeatTask(LONG_PERIOD_NANOS, this::syncSegments);
+        repeatTask(LONG_PERIOD_NANOS, this::purgeSegments);
+        repeatAsyncTask(LONG_PERIOD_NANOS, () -> readSourceCounter(source));
         repeatAsyncTask(
-                COPY_NANOS,
+                SHORT_PERIOD_NANOS,
                 () -> copier.copySegments(
                         getNeededCounter(), isOvertaken() ? Long.MAX_VALUE : spool.getRecordingCounter()));
     }
@@ -149,36 +142,34 @@ public final class SpoolNode implements AutoCloseable {
 
     /** Returns whether every one of {@code successors} has been heard to hold what the streams need. */
     public boolean isReplacedBy(List<NodeId> successors) {
-        return successors.stream()
-                .allMatch(peer ->
-                        peers.findPeer(peer).filter(PeerState::hasCopiedAll).isPresent());
+        return peers.countPeers(successors, PeerState::hasCopiedAll) == successors.size();
     }
 
     /**
-     * Returns a condition for a node that is stopping to poll. It is true once another spool holds each event that a stream
-     * needs and that this spool holds now, or if no peer answers or copies them.
+     * Completes once another spool holds each event that a stream needs and that this spool holds now, or if no peer answers
+     * or copies them. A node that is stopping waits for it.
      */
-    public BooleanSupplier startHandover() {
-        long endCounter = spool.getLastCounter();
-        var remainingCount = new AtomicLong(Long.MAX_VALUE);
-        var progressAtNanos = new AtomicLong();
-        return () -> {
-            long count = countSoleCounters(endCounter);
-            if (count < remainingCount.getAndSet(count)) {
-                progressAtNanos.set(environment.getNanos());
-            }
-            return count == 0
-                    || peers.listPeers().isEmpty()
-                    || environment.getNanos() - progressAtNanos.get() >= HANDOVER_TIMEOUT_NANOS;
-        };
+    public CompletableFuture<?> handOverEvents() {
+        return awaitCopies(spool.getLastCounter(), Long.MAX_VALUE, 0);
     }
 
-    /** Keeps the files. Events of the last moments may not have reached them. */
+    /** Writes the recorded events to the files, and keeps those. */
     @Override
     public synchronized void close() {
         isClosed = true;
-        stopReader();
+        reader.stopReader();
         server.answerRequests();
+        spool.flushSegments();
+    }
+
+    private CompletableFuture<?> awaitCopies(long endCounter, long previousCount, long idleNanos) {
+        long count = countSoleCounters(endCounter);
+        return count == 0 || peers.listPeers().isEmpty() || idleNanos >= HANDOVER_TIMEOUT_NANOS
+                ? completedFuture(null)
+                : environment
+                        .createDelay(SHORT_PERIOD_NANOS)
+                        .thenCompose(unused -> awaitCopies(
+                                endCounter, count, count < previousCount ? 0 : idleNanos + SHORT_PERIOD_NANOS));
     }
 
     SpoolServer getServer() {
@@ -190,23 +181,15 @@ public final class SpoolNode implements AutoCloseable {
     }
 
     PeerState getState() {
-        SourceReader current = reader;
         // A reader that cannot write has nothing for its peers to copy, so another one must read as well.
         return new PeerState(
-                current != null && current.isLive() && diskProblem == null,
-                current == null ? null : current.getResumePoint(),
-                copier.hasCopiedAll() && environment.getNanos() - startedAtNanos > 2 * SpoolPeers.TIMEOUT_NANOS,
-                heldCounters);
+                reader.isLive() && diskProblem == null, reader.getResumePoint(), copier.hasCopiedAll(), heldCounters);
     }
 
     /** Returns whether this node has a live reader that will deliver the events after the stream's position. */
     boolean handleSilence(SilenceReport report) {
-        SourceReader current = reader;
-        if (current == null) {
-            return false;
-        }
-        current.reportSilence();
-        return current.isLive() && server.canContinueFrom(report.streamId(), report.sentinel());
+        reader.reportSilence();
+        return reader.isLive() && server.canContinueFrom(report.streamId(), report.sentinel());
     }
 
     boolean recordPosition(StreamPosition position) {
@@ -218,71 +201,50 @@ public final class SpoolNode implements AutoCloseable {
         if (isClosed) {
             return;
         }
-        List<NodeId> spools = environment.listSpools();
-        spools.forEach(peers::sendHeartbeat);
-        peers.recordHead(Math.max(sourceCounter, getReaderCounter()));
+        RangeSet<Long> held = spool.getHeldCounters();
+        heldCounters = CounterRange.listRanges(held);
+        peers.sendHeartbeats();
+        long counter = reader.getCounter();
+        peers.recordHead(Math.max(sourceCounter, counter));
         long nowNanos = environment.getNanos();
-        boolean isNeeded = isReaderNeeded(spools, nowNanos);
+        boolean isNeeded = isReaderNeeded(counter);
         if (isNeeded) {
             readerNeededAtNanos = nowNanos;
         }
-        SourceReader current = reader;
         if (streamFilters.isEmpty()
-                || (!isNeeded && (current == null || nowNanos - readerNeededAtNanos >= STAND_IN_NANOS))) {
-            stopReader();
+                || (!isNeeded && (!reader.isRunning() || nowNanos - readerNeededAtNanos >= STAND_IN_NANOS))) {
+            reader.stopReader();
             return;
         }
         CollectionFilter coverage = CollectionFilter.unite(
                 streamFilters.values().stream().map(StreamFilter::collections).toList());
-        if (current == null) {
-            long startCounter = Math.min(getNeededCounter(), spool.getLastCounter()) - 1;
-            current = new SourceReader(
-                    spool,
-                    coverage,
-                    startCounter,
-                    source,
-                    environment,
-                    settings,
-                    random.split(),
-                    server::answerRequests);
-            reader = current;
-        }
         // A reader leaves a valid cursor only if its own spool holds every event from there to the head.
-        long counter = current.getCounter();
-        current.superviseCursor(
+        reader.superviseCursor(
                 coverage,
-                isOvertaken()
-                        && spool.getHeldCounters().contains(counter)
-                        && !peers.isLagging(spool.findRangeEnd(counter)));
+                getNeededCounter(),
+                isOvertaken() && held.contains(counter) && !peers.isLagging(spool.findRangeEnd(counter)));
     }
 
     /** A lagging reader is live, so it gets no stand-in. But a stand-in that is current continues until it has caught up. */
-    private boolean isReaderNeeded(List<NodeId> spools, long nowNanos) {
+    private boolean isReaderNeeded(long readerCounter) {
+        List<NodeId> spools = environment.listSpools();
         List<NodeId> preceding = spools.subList(0, Math.max(0, spools.indexOf(nodeId)));
-        // Until the first heartbeats can have returned, a peer that has not answered counts as live.
-        boolean isStarting = nowNanos - startedAtNanos < SpoolPeers.TIMEOUT_NANOS;
-        boolean isCurrent = getReaderCounter() > 0 && !peers.isLagging(getReaderCounter());
-        return preceding.stream()
-                        .filter(peer -> peers.findPeer(peer)
-                                .map(state -> isCurrent ? peers.isCurrent(state) : state.isLive())
-                                .orElse(isStarting))
-                        .count()
+        boolean isCurrent = readerCounter > 0 && !peers.isLagging(readerCounter);
+        return peers.countPeers(preceding, isCurrent ? peers::isCurrent : PeerState::isLive)
                 < SpoolPlacement.READER_COUNT;
     }
 
     /** Returns whether this node's reader lags while another does not. The spool then also copies events ahead of it. */
     private boolean isOvertaken() {
-        return getReaderCounter() > 0 && peers.isLagging(getReaderCounter()) && peers.hasCurrentReader();
-    }
-
-    private long getReaderCounter() {
-        SourceReader current = reader;
-        return current == null ? 0 : current.getCounter();
+        long counter = reader.getCounter();
+        return counter > 0
+                && peers.isLagging(counter)
+                && peers.countPeers(environment.listSpools(), peers::isCurrent) > 0;
     }
 
     /** Readers that lag equally learn of it only from the source. After a failure, the lag counts from the peers' counters. */
-    private CompletableFuture<?> readSourceCounter() {
-        return (reader == null ? CompletableFuture.<ParsedSentinel>completedFuture(null) : source.readSentinel())
+    private CompletableFuture<?> readSourceCounter(SourceReader.SharedSource source) {
+        return (reader.isRunning() ? source.readSentinel() : CompletableFuture.<ParsedSentinel>completedFuture(null))
                 .handle((parsed, failure) ->
                         sourceCounter = parsed instanceof SentinelDocument sentinel ? sentinel.counter() : 0);
     }
@@ -290,18 +252,9 @@ public final class SpoolNode implements AutoCloseable {
     private long countSoleCounters(long endCounter) {
         RangeSet<Long> needed = spool.getHeldCounters()
                 .subRangeSet(Range.closedOpen(Math.min(getNeededCounter(), endCounter), endCounter));
-        return CounterRange.listRanges(peers.subtractHeldCounters(needed, nodeId)).stream()
-                .mapToLong(range -> range.end() - range.first())
+        return peers.subtractHeldCounters(needed, nodeId).asRanges().stream()
+                .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
                 .sum();
-    }
-
-    private void stopReader() {
-        SourceReader current = reader;
-        if (current != null) {
-            current.stopReader();
-            reader = null;
-        }
-        spool.setHead(null);
     }
 
     private List<StreamId> listStreamIds() {
@@ -319,50 +272,51 @@ public final class SpoolNode implements AutoCloseable {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private void purgeSegments() {
+    private void syncSegments() {
         long nowNanos = environment.getNanos();
-        long limit = maxBytes.getAsLong();
-        spool.purgeSegments(getNeededCounter(), limit, nowNanos);
-
-        long writtenBytes = spool.getWrittenBytes();
-        if (writtenBytes > lastWrittenBytes) {
+        long writtenBytes = spool.syncSegments();
+        if (writtenBytes > 0) {
             diskProblem = null;
         }
-        double rate = (writtenBytes - lastWrittenBytes) * 1e9 / (nowNanos - lastPurgeNanos);
+        double rate = writtenBytes * 1e9 / (nowNanos - lastSyncNanos);
         bytesPerSecond = bytesPerSecond == 0 ? rate : bytesPerSecond + RATE_WEIGHT * (rate - bytesPerSecond);
-        lastWrittenBytes = writtenBytes;
-        lastPurgeNanos = nowNanos;
+        lastSyncNanos = nowNanos;
+    }
+
+    private void purgeSegments() {
+        long limit = maxBytes.getAsLong();
+        spool.purgeSegments(getNeededCounter(), limit);
         status = buildStatus(limit);
         recentCounters.add(spool.getLastCounter());
     }
 
     private SpoolStatus buildStatus(long limit) {
         long lastCounter = spool.getLastCounter();
+        RangeSet<Long> held = spool.getHeldCounters();
         List<SpoolStatus.Backlog> backlogs = new ArrayList<>();
         for (StreamId streamId : listStreamIds()) {
             long counter = streamCounters.getOrDefault(streamId, 0L);
+            boolean holdsPosition = counter < lastCounter
+                    ? held.encloses(Range.closedOpen(counter, lastCounter))
+                    : counter == Long.MAX_VALUE || (counter == lastCounter && counter > 0);
             long bytes = spool.getBytesAfter(counter);
             long remainingBytes = counter < spool.getEvictedCounter() ? 0 : Math.max(0, limit - bytes);
-            backlogs.add(new SpoolStatus.Backlog(
-                    streamId,
-                    counter,
-                    counter == Long.MAX_VALUE || spool.continuesFrom(counter),
-                    bytes,
-                    bytesPerSecond < 1 ? null : (long) (remainingBytes / bytesPerSecond)));
+            Long remainingSeconds = bytesPerSecond < 1 ? null : (long) (remainingBytes / bytesPerSecond);
+            backlogs.add(new SpoolStatus.Backlog(streamId, counter, holdsPosition, bytes, remainingSeconds));
         }
-        SourceReader current = reader;
+        long readerCounter = reader.getCounter();
         return new SpoolStatus(
-                current != null,
-                current != null && current.isHealthy(),
-                diskProblem != null || current == null ? diskProblem : current.getProblem(),
+                reader.isRunning(),
+                reader.isHealthy(),
+                diskProblem != null ? diskProblem : reader.getProblem(),
                 lastCounter,
                 spool.getBytesAfter(0),
                 limit,
                 (long) bytesPerSecond,
                 spool.getEvictedCounter(),
-                getReaderCounter() == 0 ? 0 : NANOSECONDS.toMillis(peers.getLagNanos(getReaderCounter())),
+                readerCounter == 0 ? 0 : NANOSECONDS.toMillis(peers.getLagNanos(readerCounter)),
                 countSoleCounters(recentCounters.element()),
-                CounterRange.listRanges(spool.getHeldCounters()),
+                CounterRange.listRanges(held),
                 backlogs);
     }
 
@@ -375,18 +329,15 @@ public final class SpoolNode implements AutoCloseable {
 
     /** A failure of the disk is reported and survived, because the other spools have the same events. */
     private void repeatAsyncTask(long delayNanos, Supplier<CompletableFuture<?>> task) {
-        environment.scheduleTask(delayNanos, () -> {
-            if (!isClosed) {
-                Futures.onCompletion(
-                        Futures.composeAsync(() -> task.get().thenApply(unused -> true), environment.getExecutor()),
-                        (unused, failure) -> {
-                            if (failure != null) {
-                                reportFailure(ServiceException.unwrapFailure(failure));
-                            }
-                            repeatAsyncTask(delayNanos, task);
-                        });
-            }
-        });
+        CompletableFuture<?> run = environment.createDelay(delayNanos).thenComposeAsync(unused -> isClosed ? completedFuture(null) : task.get(), environment.getExecutor());
+        Futures.onCompletion(run, (unused, failure) -> {
+                    if (failure != null) {
+                        reportFailure(ServiceException.unwrapFailure(failure));
+                    }
+                    if (!isClosed) {
+                        repeatAsyncTask(delayNanos, task);
+                    }
+                });
     }
 
     private void reportFailure(Throwable failure) {

@@ -16,89 +16,82 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** What one spool knows of the others, and how far a counter is behind the highest one that it knows. Thread-safe. */
 final class SpoolPeers {
-    static final long TIMEOUT_NANOS = FailureTimeouts.scaleMillis(500).toNanos();
-
+    private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(1000);
     private static final long MAX_LAG_NANOS = SECONDS.toNanos(2);
 
     /** With one entry for each heartbeat, a lag of up to twenty minutes is exact, and a longer one is reported as that. */
     private static final int MAX_HEAD_COUNT = 12_000;
 
-    private record Heartbeat(PeerState state, long receivedAtNanos) {}
+    /** The last answer of a peer. */
+    record Peer(NodeId node, PeerState state, long receivedAtNanos) {}
 
     private final NodeId nodeId;
     private final IngestEnvironment environment;
-    private final Map<NodeId, Heartbeat> heartbeats = new ConcurrentHashMap<>();
-    private final Set<NodeId> pendingHeartbeats = ConcurrentHashMap.newKeySet();
+    private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
     private final NavigableMap<Long, Long> knownSinceNanosByCounter = new TreeMap<>();
 
+    /** Until its first heartbeat has failed, a peer counts as a live reader. */
     SpoolPeers(NodeId nodeId, IngestEnvironment environment) {
         this.nodeId = nodeId;
         this.environment = environment;
+        listOtherSpools().forEach(node -> recordState(node, new PeerState(true, null, false, List.of())));
     }
 
-    void sendHeartbeat(NodeId peer) {
-        if (!peer.equals(nodeId) && pendingHeartbeats.add(peer)) {
-            Futures.onCompletion(
-                    environment.callNode(peer, SpoolMethods.GET_STATE, true, Duration.ofNanos(TIMEOUT_NANOS)),
-                    (state, failure) -> {
-                        // One late reply does not make a peer dead, because a stand-in's cursor slows a slow source
-                        // further.
-                        if (failure == null) {
-                            heartbeats.put(peer, new Heartbeat(state, environment.getNanos()));
-                        } else if (!ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
-                            heartbeats.remove(peer);
-                        }
-                        pendingHeartbeats.remove(peer);
-                    });
+    void sendHeartbeats() {
+        for (NodeId node : listOtherSpools()) {
+            Futures.onCompletion(environment.callNode(node, SpoolMethods.GET_STATE, true, TIMEOUT), (state, failure) -> {
+                // One late reply does not make a peer dead, because a stand-in's cursor slows a slow source further.
+                if (failure == null) {
+                    recordState(node, state);
+                } else if (!ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
+                    peers.remove(node);
+                }
+            });
         }
     }
 
-    /** Returns nothing unless {@code peer} has answered recently. */
-    Optional<PeerState> findPeer(NodeId peer) {
-        return Optional.ofNullable(heartbeats.get(peer))
-                .filter(heartbeat -> environment.getNanos() - heartbeat.receivedAtNanos() < 2 * TIMEOUT_NANOS)
-                .map(Heartbeat::state);
-    }
-
-    /** Returns the peers that answer: first the readers that are current, then the other live ones, then the rest. */
-    List<NodeId> listPeers() {
+    /** Returns the peers that have answered recently: first the current readers, then the other live ones, then the rest. */
+    List<Peer> listPeers() {
         return environment.listSpools().stream()
-                .flatMap(peer ->
-                        findPeer(peer)
-                                .map(state -> Map.entry(peer, isCurrent(state) ? 0 : state.isLive() ? 1 : 2))
-                                .stream())
+                .map(peers::get)
+                .filter(peer -> peer != null && environment.getNanos() - peer.receivedAtNanos() < TIMEOUT.toNanos())
+                .map(peer -> Map.entry(
+                        peer, isCurrent(peer.state()) ? 0 : peer.state().isLive() ? 1 : 2))
                 .sorted(Comparator.comparing(Map.Entry::getValue))
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    boolean hasCurrentReader() {
-        return listStates().stream().anyMatch(this::isCurrent);
+    /** Returns how many of {@code nodes} have answered recently with a state that satisfies {@code condition}. */
+    long countPeers(List<NodeId> nodes, Predicate<PeerState> condition) {
+        return listPeers().stream()
+                .filter(peer -> nodes.contains(peer.node()) && condition.test(peer.state()))
+                .count();
     }
 
     /** Returns those of {@code counters} that no peer other than {@code excluded} is known to hold. */
     RangeSet<Long> subtractHeldCounters(RangeSet<Long> counters, NodeId excluded) {
         RangeSet<Long> remainder = TreeRangeSet.create(counters);
-        for (NodeId peer : environment.listSpools()) {
-            findPeer(peer)
-                    .filter(state -> !peer.equals(excluded))
-                    .ifPresent(state -> state.heldCounters().forEach(held -> remainder.remove(held.toRange())));
-        }
+        listPeers().stream()
+                .filter(peer -> !peer.node().equals(excluded))
+                .flatMap(peer -> peer.state().heldCounters().stream())
+                .forEach(held -> remainder.remove(held.toRange()));
         return remainder;
     }
 
     /** Must be called periodically with the highest counter that this node has seen in the source. */
     synchronized void recordHead(long localCounter) {
-        long counter = listStates().stream().mapToLong(PeerState::getCounter).reduce(localCounter, Math::max);
+        long counter = listPeers().stream()
+                .mapToLong(peer -> peer.state().getCounter())
+                .reduce(localCounter, Math::max);
         // A restore from backup lowers the head.
         knownSinceNanosByCounter.tailMap(counter, false).clear();
         knownSinceNanosByCounter.putIfAbsent(counter, environment.getNanos());
@@ -121,9 +114,13 @@ final class SpoolPeers {
         return state.isLive() && !isLagging(state.getCounter());
     }
 
-    private List<PeerState> listStates() {
+    private void recordState(NodeId node, PeerState state) {
+        peers.put(node, new Peer(node, state, environment.getNanos()));
+    }
+
+    private List<NodeId> listOtherSpools() {
         return environment.listSpools().stream()
-                .flatMap(peer -> findPeer(peer).stream())
+                .filter(node -> !node.equals(nodeId))
                 .toList();
     }
 }

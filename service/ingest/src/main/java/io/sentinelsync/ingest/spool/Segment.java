@@ -1,12 +1,11 @@
 package io.sentinelsync.ingest.spool;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,7 @@ public final class Segment {
 
     private final SegmentHeader header;
     private final SegmentFile file;
-    private volatile long changedAtNanos;
+    private volatile boolean isRecording;
 
     @GuardedBy("this")
     private final List<ChangeEvent> recentEvents = new ArrayList<>();
@@ -30,29 +29,24 @@ public final class Segment {
     @GuardedBy("this")
     private long lastRecordedCounter;
 
-    /** The events before this index have been written, or dropped after a failed write. */
+    /** The number of recent events that the last flush has taken. */
     @GuardedBy("this")
-    private long flushedIndex;
+    private int flushedCount;
 
     @GuardedBy("this")
     private long unflushedBytes;
 
-    // Guarded by the spool, which flushes one segment at a time.
-    private long flushedCounter;
-    private long flushedOffset;
-
-    private volatile boolean hasWriteFailed;
-    private volatile boolean isRecording;
-
-    Segment(SegmentHeader header, SegmentFile file, long nowNanos) {
+    Segment(SegmentHeader header, SegmentFile file) {
         this.header = header;
         this.file = file;
-        changedAtNanos = nowNanos;
-        flushedCounter = header.firstSentinel().counter() - 1;
     }
 
     public SegmentHeader getHeader() {
         return header;
+    }
+
+    public SegmentFile getFile() {
+        return file;
     }
 
     public long getFirstCounter() {
@@ -68,51 +62,31 @@ public final class Segment {
         return Math.max(getFirstCounter(), file.getLastBlock().lastCounter());
     }
 
-    public long getStoredBytes() {
-        return file.getLastBlock().getEndOffset();
-    }
-
-    /** Returns whole blocks from {@code offset} on, for a peer's copy. */
-    public Bytes readBlocks(long offset, int maxBytes) {
-        return file.readBlocks(offset, maxBytes);
-    }
-
     /** Returns some events from {@code eventIndex} on, or none if this copy of the segment has no such event. */
     public List<ChangeEvent> readEvents(long eventIndex) {
         synchronized (this) {
-            long recentIndex = eventIndex - firstRecentIndex;
-            if (recentIndex >= 0 && recentIndex < recentEvents.size()) {
-                return List.copyOf(recentEvents.subList((int) recentIndex, recentEvents.size()));
+            if (eventIndex >= firstRecentIndex && eventIndex < getRecordedEventCount()) {
+                return List.copyOf(recentEvents.subList((int) (eventIndex - firstRecentIndex), recentEvents.size()));
             }
         }
-        if (eventIndex >= file.getLastBlock().endEventIndex()) {
-            return List.of();
-        }
         return file.findEvents(block -> block.endEventIndex() > eventIndex)
-                .map(content -> {
-                    int count = content.events().size();
-                    return content.events()
-                            .subList(count - (int) (content.block().endEventIndex() - eventIndex), count);
-                })
+                .map(run -> run.events()
+                        .subList(
+                                (int) (eventIndex - run.firstIndex()),
+                                run.events().size()))
                 .orElse(List.of());
     }
 
     /** Returns the event index of the sentinel event with {@code counter}, or -1 if this copy lacks it. */
     public long findSentinel(long counter) {
+        Optional<Long> recentIndex;
         synchronized (this) {
-            int recentIndex = findSentinel(recentEvents, lastRecordedCounter, counter);
-            if (recentIndex >= 0) {
-                return firstRecentIndex + recentIndex;
-            }
+            recentIndex = new EventRun(recentEvents, firstRecentIndex, lastRecordedCounter).findSentinel(counter);
         }
-        SegmentFile.Content content =
-                file.findEvents(block -> block.lastCounter() >= counter).orElse(null);
-        int index = content == null
-                ? -1
-                : findSentinel(content.events(), content.block().lastCounter(), counter);
-        return content == null || index < 0
-                ? -1
-                : content.block().endEventIndex() - content.events().size() + index;
+        return recentIndex
+                .or(() -> file.findEvents(block -> block.lastCounter() >= counter)
+                        .flatMap(run -> run.findSentinel(counter)))
+                .orElse(-1L);
     }
 
     /** Returns whether this node's cursor still adds events to the segment. */
@@ -141,20 +115,9 @@ public final class Segment {
         isRecording = isNowRecording;
     }
 
-    SegmentFile getFile() {
-        return file;
-    }
-
-    long getChangedAtNanos() {
-        return changedAtNanos;
-    }
-
-    void markChanged(long nowNanos) {
-        changedAtNanos = nowNanos;
-    }
-
-    boolean hasWriteFailed() {
-        return hasWriteFailed;
+    /** Returns whether events have left the memory that are not in the file, after a failed write or damage. */
+    synchronized boolean hasLostEvents() {
+        return file.getLastBlock().endEventIndex() < firstRecentIndex;
     }
 
     synchronized long getUnflushedBytes() {
@@ -168,75 +131,48 @@ public final class Segment {
         unflushedBytes += EventCodec.estimateSize(events);
     }
 
-    /** Removes the events of earlier flushes from memory, and returns whether none is left. */
-    synchronized boolean releaseFlushedEvents() {
-        recentEvents.subList(0, (int) (flushedIndex - firstRecentIndex)).clear();
-        firstRecentIndex = flushedIndex;
-        return recentEvents.isEmpty();
-    }
-
     /**
-     * Writes the recorded events that fill blocks, and with {@code includesPartialBlock} the rest. After one failure the
-     * file has ended for good, because a peer may have copied blocks that a second attempt would divide differently.
+     * Removes the events of the previous flush from memory, writes the later ones, and returns whether the segment has ended
+     * with none left. A failed write is not repeated, because a peer may have copied blocks that a second attempt would
+     * divide differently. Only one flush may run at a time.
      */
-    void flushEvents(boolean includesPartialBlock) {
+    boolean flushEvents() {
         List<ChangeEvent> events;
         long firstIndex;
         synchronized (this) {
-            firstIndex = flushedIndex;
-            events = List.copyOf(recentEvents.subList((int) (flushedIndex - firstRecentIndex), recentEvents.size()));
+            recentEvents.subList(0, flushedCount).clear();
+            firstRecentIndex += flushedCount;
+            flushedCount = recentEvents.size();
+            unflushedBytes = 0;
+            if (recentEvents.isEmpty()) {
+                return !isRecording;
+            }
+            events = List.copyOf(recentEvents);
+            firstIndex = firstRecentIndex;
         }
         int start = 0;
         long size = 0;
         for (int end = 1; end <= events.size(); end++) {
             size += EventCodec.estimateSize(events.get(end - 1));
-            if (size >= BLOCK_BYTES || (includesPartialBlock && end == events.size())) {
-                try {
-                    writeBlock(events.subList(start, end), firstIndex + end);
-                } finally {
-                    markFlushed(firstIndex + end, size);
-                }
+            if (size >= BLOCK_BYTES || end == events.size()) {
+                file.appendEvents(header, firstIndex + start, events.subList(start, end));
                 start = end;
                 size = 0;
             }
         }
+        return false;
     }
 
-    private void writeBlock(List<ChangeEvent> events, long endEventIndex) {
-        if (hasWriteFailed) {
-            return;
-        }
-        flushedCounter +=
-                events.stream().filter(SentinelChange.class::isInstance).count();
-        try {
-            if (flushedOffset == 0) {
-                appendBlock(Block.encodeBlock(header.encode(), 0, 0));
+    /** Consecutive events of a segment. {@code lastCounter} is that of the last sentinel event up to their end. */
+    record EventRun(List<ChangeEvent> events, long firstIndex, long lastCounter) {
+        Optional<Long> findSentinel(long counter) {
+            long nextCounter = lastCounter;
+            for (int index = events.size() - 1; index >= 0 && nextCounter >= counter; index--) {
+                if (events.get(index) instanceof SentinelChange && nextCounter-- == counter) {
+                    return Optional.of(firstIndex + index);
+                }
             }
-            appendBlock(Block.encodeBlock(Block.compressEvents(events), endEventIndex, flushedCounter));
-        } catch (UncheckedIOException e) {
-            hasWriteFailed = true;
-            throw e;
+            return Optional.empty();
         }
-    }
-
-    private void appendBlock(Bytes block) {
-        // The file is shorter than expected if a stream has found damage in it, or if the spool has deleted it.
-        hasWriteFailed |= !file.appendBlocks(flushedOffset, block);
-        flushedOffset += block.length();
-    }
-
-    private synchronized void markFlushed(long endEventIndex, long size) {
-        flushedIndex = endEventIndex;
-        unflushedBytes -= size;
-    }
-
-    private static int findSentinel(List<ChangeEvent> events, long lastCounter, long counter) {
-        long nextCounter = lastCounter;
-        for (int index = events.size() - 1; index >= 0 && nextCounter >= counter; index--) {
-            if (events.get(index) instanceof SentinelChange && nextCounter-- == counter) {
-                return index;
-            }
-        }
-        return -1;
     }
 }

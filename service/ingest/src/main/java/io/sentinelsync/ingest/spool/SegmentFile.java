@@ -4,15 +4,16 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.ingest.spool.Segment.EventRun;
 import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import java.io.EOFException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,14 +22,21 @@ import org.slf4j.LoggerFactory;
  * When a block is torn or damaged, the segment ends before it, and the spool copies the rest from a peer again.
  * Any other failure of a read changes nothing, and is thrown as SPOOL_UNAVAILABLE.
  */
-final class SegmentFile {
+public final class SegmentFile {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
 
-    /** The events of one block. */
-    record Content(Block block, List<ChangeEvent> events) {}
+    /** A block with all of its bytes, and the verified payload among them. */
+    private record Content(Block block, Bytes data, Bytes payload) {
+        EventRun decodeEvents() {
+            List<ChangeEvent> events = Block.decompressEvents(payload);
+            return new EventRun(events, block.endEventIndex() - events.size(), block.lastCounter());
+        }
+    }
 
     private final SpoolDisk disk;
     private final long segmentId;
+    private final AtomicLong unsyncedBytes = new AtomicLong();
+    private final AtomicLong idlePurgeCount = new AtomicLong();
     private volatile Block lastBlock = Block.START;
 
     /** The predecessor of the block that was found last, from which a sequential reader's next search starts. */
@@ -42,11 +50,11 @@ final class SegmentFile {
         this.segmentId = segmentId;
     }
 
-    /** Finds the end of an existing file, and returns its header or null if not even that is intact. */
-    synchronized @Nullable SegmentHeader loadFile() {
+    /** Finds the end of an existing file, and returns its header unless not even that is intact. */
+    synchronized Optional<SegmentHeader> loadFile() {
         try {
             long size = disk.getSize(segmentId);
-            while (lastBlock.getEndOffset() < size) {
+            while (getSize() < size) {
                 Block block = readSuccessor(lastBlock);
                 if (block.getEndOffset() > size) {
                     break;
@@ -54,11 +62,9 @@ final class SegmentFile {
                 lastBlock = block;
             }
         } catch (UncheckedIOException | ServiceException e) {
-            throwUnlessDamage(e);
-            logDamage(e);
+            discardBlocksAfter(lastBlock, e);
         }
-        Bytes payload = findPayload(block -> true).map(Map.Entry::getValue).orElse(null);
-        return payload == null ? null : SegmentHeader.decode(payload);
+        return findBlock(block -> true).map(first -> SegmentHeader.decode(first.payload()));
     }
 
     /** Returns {@link Block#START} while the file has no block. */
@@ -66,9 +72,29 @@ final class SegmentFile {
         return lastBlock;
     }
 
+    public long getSize() {
+        return lastBlock.getEndOffset();
+    }
+
+    /** Appends {@code events} as one block, unless the file has lost events before {@code firstIndex}. */
+    void appendEvents(SegmentHeader header, long firstIndex, List<ChangeEvent> events) {
+        if (firstIndex == 0) {
+            appendBlocks(0, Block.encodeBlock(header.encode(), 0, 0));
+        }
+        Block last = lastBlock;
+        if (last.endEventIndex() == firstIndex && last.getEndOffset() > 0) {
+            long lastCounter = Math.max(
+                            last.lastCounter(), header.firstSentinel().counter() - 1)
+                    + events.stream().filter(SentinelChange.class::isInstance).count();
+            appendBlocks(
+                    last.getEndOffset(),
+                    Block.encodeBlock(Block.compressEvents(events), firstIndex + events.size(), lastCounter));
+        }
+    }
+
     /** Verifies and appends whole blocks, and returns false if the file does not end at {@code offset}. */
     synchronized boolean appendBlocks(long offset, Bytes blocks) {
-        if (isDeleted || offset != lastBlock.getEndOffset()) {
+        if (isDeleted || offset != getSize()) {
             return false;
         }
         Block block = lastBlock;
@@ -79,40 +105,42 @@ final class SegmentFile {
         }
         disk.writeEnd(segmentId, offset, blocks);
         lastBlock = block;
+        unsyncedBytes.addAndGet(blocks.length());
+        idlePurgeCount.set(0);
         return true;
     }
 
     /** Returns whole blocks from {@code offset} on: about {@code maxBytes}, and nothing at the end of the file. */
-    Bytes readBlocks(long offset, int maxBytes) {
+    public Bytes readBlocks(long offset, int maxBytes) {
         var output = new BinaryWriter();
         while (output.size() < maxBytes) {
             long nextOffset = offset + output.size();
-            Map.Entry<Block, Bytes> found =
-                    findPayload(block -> block.offset() >= nextOffset).orElse(null);
-            if (found == null || found.getKey().offset() != nextOffset) {
+            Content found = findBlock(block -> block.offset() >= nextOffset).orElse(null);
+            if (found == null || found.block().offset() != nextOffset) {
                 break;
             }
-            Block block = found.getKey();
-            output.writeRaw(Block.encodeBlock(found.getValue(), block.endEventIndex(), block.lastCounter()));
+            output.writeRaw(found.data());
         }
         return output.toBytes();
     }
 
     /** Reads the first block of events that satisfies {@code condition}, which must then hold for all later blocks. */
-    Optional<Content> findEvents(Predicate<Block> condition) {
-        return findPayload(condition.and(block -> block.offset() > 0))
-                .map(found -> new Content(found.getKey(), Block.decompressEvents(found.getValue())));
+    Optional<EventRun> findEvents(Predicate<Block> condition) {
+        return findBlock(condition.and(block -> block.offset() > 0)).map(Content::decodeEvents);
     }
 
-    void syncFile() {
-        try {
+    /** Makes the file durable, and returns the bytes that it has gained since the last call. */
+    long syncFile() {
+        long byteCount = unsyncedBytes.getAndSet(0);
+        if (byteCount > 0) {
             disk.syncSegment(segmentId);
-        } catch (UncheckedIOException e) {
-            // The file can be deleted during the sync, which takes too long to hold the lock.
-            if (lastBlock.getEndOffset() > 0) {
-                throw e;
-            }
         }
+        return byteCount;
+    }
+
+    /** Counts a purge, and returns the number of purges since the file last grew. */
+    long countIdlePurge() {
+        return idlePurgeCount.incrementAndGet();
     }
 
     synchronized void deleteFile() {
@@ -122,23 +150,26 @@ final class SegmentFile {
         disk.deleteSegment(segmentId);
     }
 
-    private Optional<Map.Entry<Block, Bytes>> findPayload(Predicate<Block> condition) {
+    private Optional<Content> findBlock(Predicate<Block> condition) {
+        if (!condition.test(lastBlock)) {
+            return Optional.empty();
+        }
         Block previous = searchStart;
         if (condition.test(previous)) {
             previous = Block.START;
         }
         try {
-            while (previous.getEndOffset() < lastBlock.getEndOffset()) {
+            while (previous.getEndOffset() < getSize()) {
                 Block block = readSuccessor(previous);
                 if (condition.test(block)) {
-                    Bytes payload = block.extractPayload(disk.readBytes(segmentId, block.offset(), block.getLength()));
+                    Bytes data = disk.readBytes(segmentId, block.offset(), block.getLength());
+                    Bytes payload = block.extractPayload(data);
                     searchStart = previous;
-                    return Optional.of(Map.entry(block, payload));
+                    return Optional.of(new Content(block, data, payload));
                 }
                 previous = block;
             }
         } catch (UncheckedIOException | ServiceException e) {
-            throwUnlessDamage(e);
             discardBlocksAfter(previous, e);
         }
         return Optional.empty();
@@ -149,26 +180,19 @@ final class SegmentFile {
         return Block.decodeSummary(offset, disk.readBytes(segmentId, offset, Block.SUMMARY_BYTES));
     }
 
-    private static void throwUnlessDamage(RuntimeException failure) {
-        if (failure instanceof UncheckedIOException && !(failure.getCause() instanceof EOFException)) {
-            throw new ServiceException(SpoolError.SPOOL_UNAVAILABLE, String.valueOf(failure.getMessage()), failure);
-        }
-    }
-
     private synchronized void discardBlocksAfter(Block intact, RuntimeException cause) {
-        if (intact.getEndOffset() < lastBlock.getEndOffset()) {
+        if (cause instanceof UncheckedIOException && !(cause.getCause() instanceof EOFException)) {
+            throw new ServiceException(SpoolError.SPOOL_UNAVAILABLE, String.valueOf(cause.getMessage()), cause);
+        }
+        if (!isDeleted && intact.getEndOffset() <= getSize()) {
             lastBlock = intact;
             searchStart = Block.START;
-            logDamage(cause);
+            LOG.warn(
+                    "{}: The spool's segmentId={} is unreadable from offset={} on. Streams read those events elsewhere. {}",
+                    SpoolError.SPOOL_DAMAGED,
+                    HexFormat.of().toHexDigits(segmentId),
+                    getSize(),
+                    cause.getMessage());
         }
-    }
-
-    private void logDamage(RuntimeException cause) {
-        LOG.warn(
-                "{}: The spool's segmentId={} is unreadable from offset={} on. Streams read those events elsewhere. {}",
-                SpoolError.SPOOL_DAMAGED,
-                HexFormat.of().toHexDigits(segmentId),
-                lastBlock.getEndOffset(),
-                cause.getMessage());
     }
 }

@@ -61,7 +61,7 @@ public final class SegmentRecorder {
         cursorId = random.nextLong();
         resumePoint = start;
         expectedSentinel = start == null ? null : start.sentinel();
-        spool.setHead(start == null ? null : new Spool.Head(start.sentinel(), coverage, null));
+        endSegment(start);
     }
 
     /** Returns whether {@code events} include a write of the sentinel. */
@@ -88,10 +88,8 @@ public final class SegmentRecorder {
         return resumePoint;
     }
 
-    /** Ends the segment. Streams at its end keep waiting, because the next cursor is expected to continue there. */
     public void closeRecorder() {
-        endSegment();
-        spool.setHead(resumePoint == null ? null : new Spool.Head(resumePoint.sentinel(), coverage, null));
+        endSegment(resumePoint);
     }
 
     private void recordSentinel(SentinelChange event, long nowNanos) {
@@ -111,8 +109,7 @@ public final class SegmentRecorder {
         Segment previousSegment = segment;
         boolean isContinued = isSuccessor && (previousSegment != null || successorCount >= MIN_SUCCESSOR_COUNT);
         if (current == null || !(isContinued || current.equals(expected))) {
-            endSegment();
-            spool.setHead(null);
+            endSegment(null);
             return;
         }
         if (isSuccessor) {
@@ -120,8 +117,7 @@ public final class SegmentRecorder {
         }
         appendEvents(List.of(event));
         if (previousSegment == null || isComplete(previousSegment, nowNanos)) {
-            var header = new SegmentHeader(random.nextLong(), cursorId, coverage, current, true);
-            segment = spool.createSegment(header, nowNanos);
+            segment = spool.createSegment(new SegmentHeader(random.nextLong(), cursorId, coverage, current, true));
             segmentStartNanos = nowNanos;
             appendEvents(List.of(event));
             if (previousSegment != null) {
@@ -132,9 +128,9 @@ public final class SegmentRecorder {
     }
 
     private boolean isComplete(Segment current, long nowNanos) {
-        return current.getStoredBytes() >= segmentBytes
+        return current.getFile().getSize() >= segmentBytes
                 || nowNanos - segmentStartNanos >= MAX_SEGMENT_NANOS
-                || current.hasWriteFailed();
+                || current.hasLostEvents();
     }
 
     private void appendEvents(List<ChangeEvent> events) {
@@ -143,10 +139,12 @@ public final class SegmentRecorder {
         }
     }
 
-    private void endSegment() {
+    /** Streams at {@code next} wait for this spool, which is expected to continue there. */
+    private void endSegment(@Nullable ResumePoint next) {
         if (segment != null) {
             segment.setRecording(false);
             segment = null;
         }
+        spool.setHead(next == null ? null : new Spool.Head(next.sentinel(), coverage, null));
     }
 }

@@ -1,12 +1,8 @@
 package io.sentinelsync.ingest.spool;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
@@ -16,7 +12,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  * that finds no segment for its position reads elsewhere, so any part may be lost. Thread-safe.
  */
 public final class Spool {
-    /** A segment outlives the streams' positions by this time, since a stream can restart from an earlier position. */
-    private static final long MIN_RETENTION_NANOS = SECONDS.toNanos(30);
-
-    private static final long PARTIAL_BLOCK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+    /**
+     * A segment is kept for this many purges after it last grew. A copy of the segment that a reader is recording ends before
+     * the streams' positions, and would otherwise be deleted and copied again from its start.
+     */
+    private static final int MIN_IDLE_PURGE_COUNT = 30;
 
     /** Bounds the heap, at about 500 bytes each. A slow source fills one segment a minute, so this lasts a month. */
     private static final int MAX_SEGMENT_COUNT = 50_000;
@@ -48,26 +44,19 @@ public final class Spool {
     private final SpoolDisk disk;
     private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
     private final Queue<Segment> segmentsInMemory = new ConcurrentLinkedQueue<>();
-    private final Queue<Segment> unsyncedSegments = new ConcurrentLinkedQueue<>();
-    private final AtomicLong writtenBytes = new AtomicLong();
     private volatile @Nullable Head head;
     private volatile long evictedCounter;
 
-    @GuardedBy("this")
-    private long partialBlockNanos;
-
     /** Loads the segments of {@code disk}. */
-    public Spool(SpoolDisk disk, long nowNanos) {
+    public Spool(SpoolDisk disk) {
         this.disk = disk;
-        partialBlockNanos = nowNanos;
         // If one file cannot be read, the other tasks can outlast this call, so they must delete nothing.
         List<Long> segmentIds = disk.listSegments();
         segmentIds.parallelStream().forEach(segmentId -> {
             var file = new SegmentFile(disk, segmentId);
-            SegmentHeader header = file.loadFile();
-            if (header != null && header.id() == segmentId) {
-                segments.put(segmentId, new Segment(header, file, nowNanos));
-            }
+            file.loadFile()
+                    .filter(header -> header.id() == segmentId)
+                    .ifPresent(header -> segments.put(segmentId, new Segment(header, file)));
         });
         segmentIds.stream().filter(id -> !segments.containsKey(id)).forEach(disk::deleteSegment);
     }
@@ -111,14 +100,6 @@ public final class Spool {
         return counters;
     }
 
-    /** Returns whether the segments lead from {@code counter} to the last counter without a gap. */
-    public boolean continuesFrom(long counter) {
-        long lastCounter = getLastCounter();
-        return counter < lastCounter
-                ? getHeldCounters().encloses(Range.closedOpen(counter, lastCounter))
-                : counter == lastCounter && counter > 0;
-    }
-
     /** Returns the end of the first range of held counters that leads beyond {@code counter}, or 0 if there is none. */
     public long findRangeEnd(long counter) {
         return getHeldCounters().subRangeSet(Range.atLeast(counter)).asRanges().stream()
@@ -130,7 +111,7 @@ public final class Spool {
     /** Returns where a cursor continues from {@link #findRangeEnd}, so that it reads the gap that follows, or null. */
     public @Nullable ResumePoint findResumePoint(long counter) {
         long end = findRangeEnd(counter);
-        for (Segment segment : listSegments(other -> other.getFirstCounter() < end && end <= other.getLastCounter())) {
+        for (Segment segment : listSegmentsLeadingTo(end)) {
             SentinelChange previous = segment.readSentinel(end - 1);
             SentinelChange last = segment.readSentinel(end);
             if (previous != null && last != null) {
@@ -151,76 +132,50 @@ public final class Spool {
         }
         SentinelChange first = segment.readSentinel(counter);
         return first != null
-                && listSegments(other -> other.getFirstCounter() < counter && counter <= other.getLastCounter())
-                        .stream()
-                        .anyMatch(other -> first.equals(other.readSentinel(counter)));
+                && listSegmentsLeadingTo(counter).stream().anyMatch(other -> first.equals(other.readSentinel(counter)));
     }
 
     /** Verifies and stores blocks that a peer's segment has at {@code offset}. Returns false if they do not fit. */
-    public boolean appendCopy(long segmentId, long offset, Bytes blocks, long nowNanos) {
-        Segment segment = segments.get(segmentId);
-        if (segment == null && offset == 0) {
+    public boolean appendCopy(long segmentId, long offset, Bytes blocks) {
+        if (offset == 0) {
             var header = SegmentHeader.decode(Block.decodeSummary(0, blocks).extractPayload(blocks));
-            segment = new Segment(header, new SegmentFile(disk, segmentId), nowNanos);
-            segments.put(segmentId, segment);
+            segments.putIfAbsent(segmentId, new Segment(header, new SegmentFile(disk, segmentId)));
         }
-        if (segment == null || !segment.getFile().appendBlocks(offset, blocks)) {
-            return false;
-        }
-        segment.markChanged(nowNanos);
-        writtenBytes.addAndGet(blocks.length());
-        markUnsynced(segment);
-        return true;
+        Segment segment = segments.get(segmentId);
+        return segment != null && segment.getFile().appendBlocks(offset, blocks);
     }
 
-    /** Writes recorded events to the disk. It must be called every few tens of milliseconds. */
-    public synchronized void flushSegments(long nowNanos) {
-        boolean isPartialBlockDue = nowNanos - partialBlockNanos >= PARTIAL_BLOCK_INTERVAL_NANOS;
-        if (isPartialBlockDue) {
-            partialBlockNanos = nowNanos;
-        }
-        for (Segment segment : List.copyOf(segmentsInMemory)) {
-            boolean isRecording = segment.isRecording();
-            if (segment.releaseFlushedEvents() && !isRecording) {
-                segmentsInMemory.remove(segment);
-                continue;
-            }
-            long previousBytes = segment.getStoredBytes();
-            segment.flushEvents(isPartialBlockDue || !isRecording);
-            if (segment.getStoredBytes() > previousBytes) {
-                writtenBytes.addAndGet(segment.getStoredBytes() - previousBytes);
-                markUnsynced(segment);
-            }
-            segment.markChanged(nowNanos);
-        }
+    /** Writes recorded events to the disk. They stay in memory until the next call. */
+    public synchronized void flushSegments() {
+        segmentsInMemory.removeIf(Segment::flushEvents);
     }
 
     /**
-     * Makes written blocks durable. Nothing waits for that. It bounds the loss in a power failure, and keeps the kernel
-     * from writing so much at once that Raft's logs must wait.
+     * Makes written blocks durable, and returns their size. Nothing waits for that. It bounds the loss in a power failure,
+     * and keeps the kernel from writing so much at once that Raft's logs must wait.
      */
-    public void syncSegments() {
-        for (int count = unsyncedSegments.size(); count > 0; count--) {
-            unsyncedSegments.remove().getFile().syncFile();
-        }
+    public long syncSegments() {
+        return segments.values().stream()
+                .mapToLong(segment -> segment.getFile().syncFile())
+                .sum();
     }
 
     /**
      * Deletes the segments that lead no stream from {@code neededCounter} onward, and then the oldest ones until the
      * rest fits in {@code maxBytes}.
      */
-    public void purgeSegments(long neededCounter, long maxBytes, long nowNanos) {
+    public void purgeSegments(long neededCounter, long maxBytes) {
         long keptBytes = 0;
         int keptCount = 0;
         for (Segment segment : listSegments(unused -> true)) {
             long lastCounter = segment.getLastCounter();
             boolean isNeeded = lastCounter >= neededCounter && lastCounter > segment.getFirstCounter();
-            boolean isRecent = nowNanos - segment.getChangedAtNanos() < MIN_RETENTION_NANOS;
+            boolean isRecent = segment.getFile().countIdlePurge() <= MIN_IDLE_PURGE_COUNT;
             if (!isNeeded && !isRecent && !segmentsInMemory.contains(segment)) {
                 deleteSegment(segment);
                 continue;
             }
-            keptBytes += segment.getStoredBytes();
+            keptBytes += segment.getFile().getSize();
             if (keptBytes > maxBytes || ++keptCount > MAX_SEGMENT_COUNT) {
                 evictedCounter = Math.max(evictedCounter, lastCounter);
                 deleteSegment(segment);
@@ -245,13 +200,8 @@ public final class Spool {
     public long getBytesAfter(long counter) {
         return segments.values().stream()
                 .filter(segment -> segment.getLastCounter() > counter)
-                .mapToLong(Segment::getStoredBytes)
+                .mapToLong(segment -> segment.getFile().getSize())
                 .sum();
-    }
-
-    /** Returns the bytes that have been recorded or copied since the spool was loaded. */
-    public long getWrittenBytes() {
-        return writtenBytes.get();
     }
 
     public long getUnflushedBytes() {
@@ -263,18 +213,16 @@ public final class Spool {
         head = newHead;
     }
 
-    Segment createSegment(SegmentHeader header, long nowNanos) {
-        var segment = new Segment(header, new SegmentFile(disk, header.id()), nowNanos);
+    Segment createSegment(SegmentHeader header) {
+        var segment = new Segment(header, new SegmentFile(disk, header.id()));
         segment.setRecording(true);
         segmentsInMemory.add(segment);
         segments.put(header.id(), segment);
         return segment;
     }
 
-    private void markUnsynced(Segment segment) {
-        if (!unsyncedSegments.contains(segment)) {
-            unsyncedSegments.add(segment);
-        }
+    private List<Segment> listSegmentsLeadingTo(long counter) {
+        return listSegments(segment -> segment.getFirstCounter() < counter && counter <= segment.getLastCounter());
     }
 
     private void deleteSegment(Segment segment) {

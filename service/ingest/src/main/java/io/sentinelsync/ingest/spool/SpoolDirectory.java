@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -89,7 +90,11 @@ public final class SpoolDirectory implements SpoolDisk {
     @Override
     public void syncSegment(long segmentId) {
         runOperation(() -> {
-            DurableFiles.syncPath(getFile(segmentId));
+            try {
+                DurableFiles.syncPath(getFile(segmentId));
+            } catch (NoSuchFileException e) {
+                // A purge can delete the file at any time, because a sync takes too long to hold a lock.
+            }
             DurableFiles.syncPath(directory);
             return directory;
         });

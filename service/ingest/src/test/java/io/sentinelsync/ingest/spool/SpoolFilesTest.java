@@ -1,6 +1,5 @@
 package io.sentinelsync.ingest.spool;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,7 +61,7 @@ class SpoolFilesTest {
                     new ChangeEvent.Discontinuity("renamed", List.of("log_1", "log_2")));
             recorded.addAll(events);
             recorder.recordEvents(events, 0);
-            spool.flushSegments(SECONDS.toNanos(counter));
+            spool.flushSegments();
         }
         file = Iterables.getOnlyElement(MoreFiles.listFiles(directory.resolve("original")));
         content = Files.readAllBytes(file);
@@ -105,15 +104,15 @@ class SpoolFilesTest {
                 loadSpool(file.getParent()).listSegments(unused -> true).get(0);
         long segmentId = original.getHeader().id();
         Spool copy = loadSpool(directory.resolve("copy"));
-        Bytes start = original.readBlocks(0, 200);
-        Bytes remainder = original.readBlocks(start.length(), Integer.MAX_VALUE);
+        Bytes start = original.getFile().readBlocks(0, 200);
+        Bytes remainder = original.getFile().readBlocks(start.length(), Integer.MAX_VALUE);
         byte[] damaged = remainder.toArray().clone();
         damaged[damaged.length - 1] ^= 1;
-        assertThat(copy.appendCopy(segmentId, 0, start, 0)).isTrue();
+        assertThat(copy.appendCopy(segmentId, 0, start)).isTrue();
 
-        assertThatThrownBy(() -> copy.appendCopy(segmentId, start.length(), Bytes.wrap(damaged), 0))
+        assertThatThrownBy(() -> copy.appendCopy(segmentId, start.length(), Bytes.wrap(damaged)))
                 .hasMessageContaining("checksum");
-        assertThat(copy.appendCopy(segmentId, start.length(), remainder, 0)).isTrue();
+        assertThat(copy.appendCopy(segmentId, start.length(), remainder)).isTrue();
 
         assertThat(readAllEvents(copy)).isEqualTo(recorded);
     }
@@ -160,7 +159,7 @@ class SpoolFilesTest {
         writeFileOfEarlierRelease(disk, 1, createSentinel("token1", 1), createSentinel("token2", 2), recorded.get(1));
         writeFileOfEarlierRelease(
                 disk, 2, createSentinel(token, 2), createSentinel("token3", 3), createSentinel("token4", 4));
-        var spool = new Spool(disk, 0);
+        var spool = new Spool(disk);
 
         assertThat(spool.canEnterAt(spool.getSegment(2), 2)).isEqualTo(expected);
         assertThat(spool.canEnterAt(spool.getSegment(2), 3)).isTrue();
@@ -200,7 +199,7 @@ class SpoolFilesTest {
     }
 
     private static Spool loadSpool(Path spoolDirectory) {
-        return new Spool(new SpoolDirectory(spoolDirectory), 0);
+        return new Spool(new SpoolDirectory(spoolDirectory));
     }
 
     private static List<ChangeEvent> readAllEvents(Spool spool) {
