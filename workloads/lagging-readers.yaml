@@ -30,6 +30,7 @@ collections:
 - name: shifts
   scope: crew
   documents_per_owner: 10
+  # A reply of the source to a lagging reader then exceeds 1 MiB, so the streams receive it as a backlog.
   size_bytes: 8000
   compression_ratio: 2.2
   fields: {starts: timestamp, vehicle: string, remark: text}

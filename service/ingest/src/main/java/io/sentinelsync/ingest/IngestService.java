@@ -1,11 +1,12 @@
 package io.sentinelsync.ingest;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +15,7 @@ import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
@@ -22,14 +24,16 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
+import io.sentinelsync.ingest.protocol.AsyncSource;
 import io.sentinelsync.ingest.protocol.CursorRouter;
+import io.sentinelsync.ingest.protocol.IngestEnvironment;
 import io.sentinelsync.ingest.protocol.SourceReader;
-import io.sentinelsync.ingest.protocol.SpoolMethods;
 import io.sentinelsync.ingest.protocol.SpoolNode;
 import io.sentinelsync.ingest.protocol.SpoolSettings;
 import io.sentinelsync.ingest.protocol.SpoolStatus;
@@ -38,28 +42,35 @@ import io.sentinelsync.ingest.spool.Spool;
 import io.sentinelsync.ingest.spool.SpoolDirectory;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Source;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,8 +78,6 @@ import org.slf4j.LoggerFactory;
 /** Runs this node's spool while the metadata places one on it, and connects the node's streams to all spools. */
 public final class IngestService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
-
-    private record RunningSpool(SpoolNode node, SpoolMeters meters) {}
 
     private final ClusterClient cluster;
     private final EventLog events;
@@ -79,20 +88,16 @@ public final class IngestService implements AutoCloseable {
     private final SentinelClient sentinel;
     private final IngestSettings settings;
     private final SpoolSettings spoolSettings;
-    private final ClusterEnvironment environment;
+    private final NodeEnvironment environment = new NodeEnvironment();
     private final SpoolDirectory directory;
-    private final ExecutorService pool = new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
-            1,
-            MINUTES,
-            new SynchronousQueue<>(),
-            DaemonThreads.createFactory("ingest-%d"),
-            new ThreadPoolExecutor.DiscardPolicy());
+
+    /** It is never shut down, because calls in progress complete on it. Its threads end when they are idle. */
+    private final Executor pool = Executors.newCachedThreadPool(DaemonThreads.createFactory("ingest-%d"));
+
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
             1, DaemonThreads.createFactory("ingest-placement"), new ThreadPoolExecutor.DiscardPolicy());
     private final Metadata.Subscription subscription;
-    private volatile @Nullable RunningSpool running;
+    private volatile @Nullable SpoolNode running;
 
     /** A refused node still serves its copy of the spool, but its rules can be compiled for the wrong database name. */
     private volatile boolean isSourceRefused;
@@ -100,6 +105,7 @@ public final class IngestService implements AutoCloseable {
     // Confined to the executor.
     private Map<StreamId, StreamFilter> streamFilters = Map.of();
     private CompletableFuture<?> metadataCall = completedFuture(null);
+    private @Nullable SpoolMeters spoolMeters;
     private long reportedEvictedCounter;
 
     /** The caller closes the arguments after this service. */
@@ -122,39 +128,15 @@ public final class IngestService implements AutoCloseable {
         this.sentinel = sentinel;
         this.settings = settings;
         this.spoolSettings = spoolSettings;
-        environment = new ClusterEnvironment(cluster, onFatalError, pool);
         directory = new SpoolDirectory(settings.directory());
-        SpoolMethods.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
+        SpoolNode.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
         subscription = cluster.metadata().subscribe(snapshot -> executor.execute(this::reconcileSpool));
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
     }
 
     /** Returns what opens the cursors of one leader of {@code streamId}. */
     public CursorRouter createRouter(StreamId streamId, StreamId rulesId, CollectionFilter filter) {
-        var direct = new CursorRouter.DirectSource() {
-            @Override
-            public CompletableFuture<?> prepareCollections() {
-                return CompletableFuture.runAsync(() -> source.checkCollections(filter), pool);
-            }
-
-            @Override
-            public CompletableFuture<AsyncCursor> openCursor(@Nullable ResumeToken token) {
-                return CompletableFuture.supplyAsync(
-                        () -> AsyncCursor.wrapCursor(source.openCursor(streamId, filter, token), pool, events -> {}),
-                        pool);
-            }
-
-            @Override
-            public void requestBarrier(long nonce) {
-                sentinel.requestBarrier(SourceReader.READER_ID, nonce);
-            }
-
-            @Override
-            public CompletableFuture<ParsedSentinel> readSentinel() {
-                return CompletableFuture.supplyAsync(() -> SentinelDocument.parse(source.readSentinel()), pool);
-            }
-        };
-        return new CursorRouter(streamId, rulesId, direct, environment);
+        return new CursorRouter(streamId, rulesId, filter, environment, environment);
     }
 
     /** Lets the peers copy the events that only this spool holds, and writes the recorded ones to its files. */
@@ -163,20 +145,19 @@ public final class IngestService implements AutoCloseable {
         subscription.close();
         executor.shutdown();
         Uninterruptibles.awaitTerminationUninterruptibly(executor);
-        RunningSpool current = running;
+        SpoolNode current = running;
         if (current != null) {
-            current.node().handOverEvents().join();
+            current.handOverEvents().join();
         }
         stopSpool();
-        pool.shutdown();
     }
 
     private SpoolNode getSpoolNode() {
-        RunningSpool current = running;
+        SpoolNode current = running;
         if (current == null) {
-            throw ClusterEnvironment.createNoSpoolError(cluster.nodeId());
+            throw createNoSpoolError(cluster.nodeId());
         }
-        return current.node();
+        return current;
     }
 
     /** Only a spool of an unknown format stops the node. After a failure of the disk, the next period tries again. */
@@ -184,12 +165,18 @@ public final class IngestService implements AutoCloseable {
         try {
             MetadataSnapshot metadata = cluster.metadata().getSnapshot();
             isSourceRefused = sentinel.findRefusal().isPresent();
-            requestPlacement(metadata);
+            if (metadata.isEnabled(FeatureLevel.LEVEL_2)
+                    && metadata.get(SpoolPlacement.KEY).isEmpty()) {
+                updatePlacement(UnaryOperator.identity());
+            }
             SpoolPlacement placement = SpoolPlacement.readFrom(metadata);
             if (placement.hasMember(cluster.nodeId())) {
                 SpoolNode node = updateSpool(metadata);
                 reportEviction(node.getStatus());
-                leaveIfReplaced(node, placement);
+                if (placement.leavingMembers().contains(cluster.nodeId())
+                        && node.isReplacedBy(Lists.transform(placement.listTargetVoters(), Member::id))) {
+                    updatePlacement(latest -> latest.dropLeavingMembers(cluster.nodeId()::equals));
+                }
             } else {
                 stopSpool();
                 directory.listSegments().forEach(directory::deleteSegment);
@@ -203,15 +190,12 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
-    private void requestPlacement(MetadataSnapshot metadata) {
-        if (metadata.isEnabled(FeatureLevel.LEVEL_2)
-                && metadata.get(SpoolPlacement.KEY).isEmpty()
-                && metadataCall.isDone()) {
-            metadataCall = cluster.metadata().update((latest, changes) -> {
-                if (latest.get(SpoolPlacement.KEY).isEmpty()) {
-                    changes.put(SpoolPlacement.KEY, SpoolPlacement.EMPTY);
-                }
-            });
+    /** Creates the placement empty if there is none. Does nothing while an earlier update is in progress. */
+    private void updatePlacement(UnaryOperator<SpoolPlacement> change) {
+        if (metadataCall.isDone()) {
+            metadataCall = cluster.metadata()
+                    .update((latest, changes) ->
+                            changes.put(SpoolPlacement.KEY, change.apply(SpoolPlacement.readFrom(latest))));
         }
     }
 
@@ -225,25 +209,25 @@ public final class IngestService implements AutoCloseable {
                         .ifPresent(filter -> compiled.put(rules.id(), filter));
             }
         }
-        streamFilters = ImmutableMap.copyOf(compiled);
-        RunningSpool current = running;
+        streamFilters = compiled;
+        SpoolNode current = running;
         if (current == null) {
             var spool = new Spool(directory);
-            var node = new SpoolNode(
+            current = new SpoolNode(
                     cluster.nodeId(),
                     spool,
                     streamFilters,
-                    new ReaderSource(),
+                    environment,
                     environment,
                     spoolSettings,
                     () -> computeMaxBytes(spool),
                     new SplittableRandom(new SecureRandom().nextLong()));
-            current = new RunningSpool(node, new SpoolMeters(meters, node::getStatus));
+            spoolMeters = new SpoolMeters(meters, current::getStatus);
             running = current;
         } else if (!streamFilters.equals(previous)) {
-            current.node().setStreamFilters(streamFilters);
+            current.setStreamFilters(streamFilters);
         }
-        return current.node();
+        return current;
     }
 
     /** Rules that do not compile stop only their own stream, whose leader reports the error. */
@@ -261,10 +245,10 @@ public final class IngestService implements AutoCloseable {
     }
 
     private long computeMaxBytes(Spool spool) {
+        long totalBytes = directory.getTotalBytes();
         return settings.computeMaxBytes(
-                directory.getTotalBytes(),
-                DiskBudget.computeSpoolSpaceBytes(
-                        directory.getTotalBytes(), directory.getFreeBytes(), spool.getBytesAfter(0)));
+                totalBytes,
+                DiskBudget.computeSpoolSpaceBytes(totalBytes, directory.getFreeBytes(), spool.getBytesAfter(0)));
     }
 
     private void reportEviction(SpoolStatus status) {
@@ -281,62 +265,145 @@ public final class IngestService implements AutoCloseable {
         reportedEvictedCounter = status.evictedCounter();
     }
 
-    private void leaveIfReplaced(SpoolNode node, SpoolPlacement placement) {
-        NodeId self = cluster.nodeId();
-        if (placement.leavingMembers().contains(self)
-                && metadataCall.isDone()
-                && node.isReplacedBy(Lists.transform(placement.listTargetVoters(), Member::id))) {
-            metadataCall = cluster.metadata()
-                    .update((snapshot, changes) -> changes.put(
-                            SpoolPlacement.KEY,
-                            SpoolPlacement.readFrom(snapshot).dropLeavingMembers(self::equals)));
-        }
-    }
-
     private void stopSpool() {
-        RunningSpool current = running;
+        SpoolNode current = running;
         if (current != null) {
             running = null;
-            current.meters().close();
-            current.node().close();
+            requireNonNull(spoolMeters).close();
+            current.close();
         }
     }
 
-    private final class ReaderSource implements SourceReader.SharedSource {
+    private static ServiceException createNoSpoolError(NodeId node) {
+        return new ServiceException(
+                SpoolError.SPOOL_UNAVAILABLE, "The node %s has no spool, or is still loading it.".formatted(node));
+    }
+
+    /** Connects the protocol to this node's clock, threads, network and source. */
+    private final class NodeEnvironment implements IngestEnvironment, AsyncSource {
+        private final RateLimitedLogger logger = new RateLimitedLogger(IngestService.class);
+        private final AtomicLong nextReadId = new AtomicLong(new SecureRandom().nextLong(1, Long.MAX_VALUE / 2));
+
         @Override
-        public CompletableFuture<AsyncCursor> openCursor(CollectionFilter coverage, @Nullable ResumeToken token) {
-            Optional<ServiceException> refusal = sentinel.findRefusal();
-            if (refusal.isPresent()) {
-                return failedFuture(refusal.get());
-            }
-            int readerIndex = environment.listSpools().indexOf(cluster.nodeId());
-            return CompletableFuture.supplyAsync(
-                    () -> AsyncCursor.wrapCursor(
-                            source.openSharedCursor(SourceReader.READER_ID, readerIndex, coverage, token),
-                            pool,
-                            this::traceBumps),
-                    pool);
+        public long getNanos() {
+            return System.nanoTime();
         }
 
-        private void traceBumps(List<ChangeEvent> events) {
+        @Override
+        public void scheduleTask(long delayNanos, Runnable task) {
+            try {
+                PeriodicTasks.scheduleOnce(cluster.rpc().getEventLoops(), task, delayNanos, NANOSECONDS);
+            } catch (RejectedExecutionException e) {
+                // The node is stopping.
+            }
+        }
+
+        @Override
+        public Executor getExecutor() {
+            return pool;
+        }
+
+        @Override
+        public List<NodeId> listSpools() {
+            SpoolPlacement placement =
+                    SpoolPlacement.readFrom(cluster.metadata().getSnapshot());
+            Stream<NodeId> staying = placement.listTargetVoters().stream().map(Member::id);
+            return Stream.concat(staying, placement.leavingMembers().stream()).toList();
+        }
+
+        @Override
+        public <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+            return cluster.metadata()
+                    .getSnapshot()
+                    .get(NodeRecord.TABLE.getKey(node))
+                    .map(record -> cluster.rpc().call(record.address(), method, request, timeout))
+                    .orElseGet(() -> failedFuture(createNoSpoolError(node)));
+        }
+
+        @Override
+        public boolean hasFeatureLevel3() {
+            return cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3);
+        }
+
+        @Override
+        public long createReadId() {
+            return nextReadId.getAndIncrement();
+        }
+
+        @Override
+        public void reportDefect(Throwable failure) {
+            if (failure instanceof Error) {
+                onFatalError.accept(failure);
+            } else {
+                logger.atError()
+                        .setCause(failure)
+                        .log("{}: A task of a spool or its cursor failed and is repeated.", CoreError.INTERNAL_ERROR);
+            }
+        }
+
+        @Override
+        public CompletableFuture<?> checkCollections(CollectionFilter filter) {
+            return CompletableFuture.runAsync(() -> source.checkCollections(filter), pool);
+        }
+
+        @Override
+        public CompletableFuture<AsyncCursor> openCursor(
+                StreamId owner, CollectionFilter filter, @Nullable ResumeToken token) {
+            if (!owner.equals(SourceReader.READER_ID)) {
+                return supplyAsync(() -> new PooledCursor(source.openCursor(owner, filter, token)), pool);
+            }
+            Optional<ServiceException> refusal = sentinel.findRefusal();
+            int readerIndex = listSpools().indexOf(cluster.nodeId());
+            return refusal.isPresent()
+                    ? failedFuture(refusal.get())
+                    : supplyAsync(
+                            () -> new PooledCursor(source.openSharedCursor(owner, readerIndex, filter, token)), pool);
+        }
+
+        @Override
+        public CompletableFuture<ParsedSentinel> readSentinel() {
+            return supplyAsync(() -> SentinelDocument.parse(source.readSentinel()), pool);
+        }
+
+        @Override
+        public void requestBarrier(long nonce) {
+            sentinel.requestBarrier(SourceReader.READER_ID, nonce);
+        }
+    }
+
+    /** Runs the fetches of a cursor on the pool, and traces the bumps that they return. */
+    private final class PooledCursor implements AsyncCursor {
+        private final ChangeCursor cursor;
+
+        PooledCursor(ChangeCursor cursor) {
+            this.cursor = cursor;
+        }
+
+        @Override
+        public CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes) {
+            return supplyAsync(() -> traceBumps(cursor.fetchBatch(targetBytes)), pool);
+        }
+
+        @Override
+        public boolean hasAdvanced() {
+            return cursor.hasAdvanced();
+        }
+
+        @Override
+        public void close() {
+            cursor.close();
+        }
+
+        private List<ChangeEvent> traceBumps(List<ChangeEvent> batch) {
             long nowNanos = System.nanoTime();
-            for (ChangeEvent event : events) {
+            for (ChangeEvent event : batch) {
                 if (event instanceof ChangeEvent.SentinelChange change
                         && SentinelDocument.parse(change.document()) instanceof SentinelDocument bump
                         && bump.counter() <= CheckpointIds.MAX_COUNTER) {
                     trace.recordEvent(TracePoint.BUMP_READ, bump.getCheckpointId(), 0, nowNanos);
                 }
             }
-        }
-
-        @Override
-        public CompletableFuture<ParsedSentinel> readSentinel() {
-            return CompletableFuture.supplyAsync(() -> SentinelDocument.parse(source.readSentinel()), pool);
-        }
-
-        @Override
-        public void requestBarrier(long nonce) {
-            sentinel.requestBarrier(SourceReader.READER_ID, nonce);
+            return batch;
         }
     }
 }

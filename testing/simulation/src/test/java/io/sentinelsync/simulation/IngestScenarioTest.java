@@ -141,6 +141,29 @@ class IngestScenarioTest extends ScenarioTestBase {
 
     @Test
     void triesOtherSpoolWhenNewLeaderFindsRedeliveredEvent() {
+        crashLeaderAfterEventThatFirstChoiceRepeats();
+
+        stream.electLeader();
+
+        assertAppliedEveryWriteOnce();
+    }
+
+    /** The head of the rejected spool is always ahead, and the other spool answers later than a changeover takes. */
+    @Test
+    void doesNotChangeOverToRejectedSpool() {
+        crashLeaderAfterEventThatFirstChoiceRepeats();
+        spools.get(Math.floorMod(stream.id.value() + 1, 2)).readDelay = Duration.ofMillis(450);
+        simulation.fetchBytes = 1 << 20;
+
+        stream.electLeader();
+
+        assertThat(loop.runUntil(() -> listNewOperations().size() == writeCount, Duration.ofSeconds(30)))
+                .isTrue();
+        assertAppliedEveryWriteOnce();
+    }
+
+    /** Leaves the stream's position only in the two readers' spools, of which its first choice holds an event twice. */
+    private void crashLeaderAfterEventThatFirstChoiceRepeats() {
         ModelSpool firstChoice = spools.get(Math.floorMod(stream.id.value(), 2));
         spools.get(2).crashSpool();
         firstChoice.refusesReads = true;
@@ -152,10 +175,6 @@ class IngestScenarioTest extends ScenarioTestBase {
         stream.getLeader().crashLeader();
         firstChoice.refusesReads = false;
         loop.runFor(ModelSource.RETENTION.multipliedBy(2));
-
-        stream.electLeader();
-
-        assertAppliedEveryWriteOnce();
     }
 
     @Test

@@ -2,7 +2,9 @@ package io.sentinelsync.simulation;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
+import io.sentinelsync.ingest.protocol.AsyncSource;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.index.IndexOverlay;
@@ -20,6 +22,7 @@ import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.Operation;
@@ -37,7 +40,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs the production {@link StreamProtocol}, with its effects on the model source and log. */
-final class ModelLeader extends ProtocolDriver implements CursorRouter.DirectSource {
+final class ModelLeader extends ProtocolDriver implements AsyncSource {
     final StreamProtocol protocol;
 
     private final Simulation simulation;
@@ -64,7 +67,7 @@ final class ModelLeader extends ProtocolDriver implements CursorRouter.DirectSou
         process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
         rules = stream.revisions.get(Math.max(
                 stream.oldestKnownRevision, stream.getProgress().rules().applied()));
-        router = new CursorRouter(stream.id, rules.id(), this, process);
+        router = new CursorRouter(stream.id, rules.id(), rules.collections(), this, process);
         electedAtSequence = simulation.source.getLastCommit().sequence;
         probeRandom = new SplittableRandom(loop.getNanos());
         lastEntryHash = stream.getState().head().position().hash();
@@ -121,13 +124,13 @@ final class ModelLeader extends ProtocolDriver implements CursorRouter.DirectSou
     }
 
     @Override
-    public CompletableFuture<AsyncCursor> openCursor(ResumeToken token) {
+    public CompletableFuture<AsyncCursor> openCursor(StreamId owner, CollectionFilter filter, ResumeToken token) {
         stream.directCursorCount++;
-        return process.openSourceCursor(rules.collections(), token, opened -> cursor = opened);
+        return process.openSourceCursor(filter, token, opened -> cursor = opened);
     }
 
     @Override
-    public CompletableFuture<?> prepareCollections() {
+    public CompletableFuture<?> checkCollections(CollectionFilter filter) {
         return process.callSource(() -> {
             simulation.source.checkAvailable();
             return null;

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
+import io.sentinelsync.ingest.protocol.AsyncSource;
 import io.sentinelsync.ingest.protocol.SourceReader;
 import io.sentinelsync.ingest.protocol.SpoolMethods;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
@@ -36,7 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Runs the production {@link SpoolNode} on a model disk, the model source and the simulated network. */
-final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSource {
+final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     final NodeId id;
     final ModelDisk disk;
 
@@ -51,13 +53,14 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
     boolean ignoresMetadata;
     boolean refusesReads;
     boolean refusesCopies;
+    Duration readDelay = Duration.ZERO;
     private Duration lag = Duration.ZERO;
 
     ModelSpool(Simulation simulation, NodeId id) {
         this.simulation = simulation;
         this.id = id;
         disk = new ModelDisk(simulation.loop);
-        SpoolMethods.registerHandlers(this, () -> node);
+        SpoolNode.registerHandlers(this, () -> node);
     }
 
     /** Starts a process on the disk, unless one is running. While the disk cannot be read, it tries again every second. */
@@ -142,7 +145,11 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
             return failedFuture(new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was refused."));
         }
         var arrival = new CompletableFuture<Q>();
-        process.runTask(() -> arrival.complete(request));
+        if (request instanceof ReadRequest && !readDelay.isZero()) {
+            process.scheduleTask(readDelay.toNanos(), () -> arrival.complete(request));
+        } else {
+            process.runTask(() -> arrival.complete(request));
+        }
         return arrival.thenCompose((Function<Q, CompletableFuture<R>>) handlers.get(method))
                 .thenApply(reply -> {
                     if (refusesReads && reply instanceof ReadReply) {
@@ -160,7 +167,12 @@ final class ModelSpool implements SpoolMethods.Registry, SourceReader.SharedSour
     }
 
     @Override
-    public CompletableFuture<AsyncCursor> openCursor(CollectionFilter coverage, ResumeToken token) {
+    public CompletableFuture<?> checkCollections(CollectionFilter filter) {
+        throw new AssertionError("A reader must not depend on the state of the collections.");
+    }
+
+    @Override
+    public CompletableFuture<AsyncCursor> openCursor(StreamId owner, CollectionFilter coverage, ResumeToken token) {
         if (isCutOffFromSource) {
             return process.callSource(() -> {
                 throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The node cannot reach the source.");

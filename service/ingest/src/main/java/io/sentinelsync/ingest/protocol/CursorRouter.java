@@ -20,7 +20,7 @@ import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
-import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.CollectionFilter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,17 +40,10 @@ public final class CursorRouter {
     /** If the stream reopens a cursor on the spools that has not advanced for this long, it asks about their readers. */
     private static final long SILENCE_NANOS = FailureTimeouts.scaleMillis(1000).toNanos();
 
-    /** The source as one stream uses it. No call blocks. */
-    public interface DirectSource extends SentinelAccess {
-        /** Fails if the source, or one of the stream's collections, cannot be replicated. */
-        CompletableFuture<?> prepareCollections();
-
-        CompletableFuture<AsyncCursor> openCursor(@Nullable ResumeToken token);
-    }
-
     private final StreamId streamId;
     private final StreamId rulesId;
-    private final DirectSource source;
+    private final CollectionFilter filter;
+    private final AsyncSource source;
     private final IngestEnvironment environment;
 
     @GuardedBy("this")
@@ -72,9 +65,15 @@ public final class CursorRouter {
     private List<NodeId> lackingSpools = List.of();
 
     /** {@code rulesId} selects the spools' filter. A spool that does not know it yet refuses the cursor's requests. */
-    public CursorRouter(StreamId streamId, StreamId rulesId, DirectSource source, IngestEnvironment environment) {
+    public CursorRouter(
+            StreamId streamId,
+            StreamId rulesId,
+            CollectionFilter filter,
+            AsyncSource source,
+            IngestEnvironment environment) {
         this.streamId = streamId;
         this.rulesId = rulesId;
+        this.filter = filter;
         this.source = source;
         this.environment = environment;
     }
@@ -94,7 +93,7 @@ public final class CursorRouter {
             return openDirectCursor(start);
         }
         boolean isSilent = previous != null && previous.getSilenceNanos() >= SILENCE_NANOS;
-        return source.prepareCollections()
+        return source.checkCollections(filter)
                 .thenCompose(unused -> findSpoolStart(position, isSilent))
                 .thenCompose(first -> first.isEmpty()
                         ? openDirectCursor(start)
@@ -134,18 +133,17 @@ public final class CursorRouter {
             RpcMethod<Q, R> method, Q request, Predicate<R> isAccepted, R fallback) {
         var result = new CompletableFuture<R>();
         CompletableFuture<?>[] answers = environment.listSpools().stream()
-                        .map(node -> environment
-                                .callNode(node, method, request, SpoolMethods.SHORT_TIMEOUT)
-                                .thenApply(answer -> isAccepted.test(answer) && result.complete(answer)))
-                        .toArray(CompletableFuture<?>[]::new);
+                .map(node -> environment
+                        .callNode(node, method, request, SpoolMethods.SHORT_TIMEOUT)
+                        .thenApply(answer -> isAccepted.test(answer) && result.complete(answer)))
+                .toArray(CompletableFuture<?>[]::new);
         Futures.onCompletion(CompletableFuture.allOf(answers), (unused, failure) -> result.complete(fallback));
         return result;
     }
 
     private CompletableFuture<AsyncCursor> openDirectCursor(@Nullable ResumePoint start) {
-        SentinelId sentinel = start == null ? null : start.sentinel();
-        return source.openCursor(start == null ? null : start.token())
-                .thenApply(cursor -> new DirectCursor(new ImageVerifyingCursor(cursor, sentinel, source, environment), sentinel));
+        return source.openCursor(streamId, filter, start == null ? null : start.token())
+                .thenApply(cursor -> new DirectCursor(cursor, start == null ? null : start.sentinel()));
     }
 
     /**
@@ -214,14 +212,13 @@ public final class CursorRouter {
     }
 
     /** The stream's own cursor on the source. It fails with CURSOR_REROUTED once a reader can take over. */
-    private final class DirectCursor implements AsyncCursor {
-        private final AsyncCursor cursor;
+    private final class DirectCursor extends ImageVerifyingCursor {
         private final @Nullable SentinelId start;
         private CompletableFuture<Optional<SentinelId>> probe = completedFuture(Optional.empty());
         private boolean hasDeliveredStart;
 
         DirectCursor(AsyncCursor cursor, @Nullable SentinelId start) {
-            this.cursor = cursor;
+            super(cursor, start, source, environment);
             this.start = start;
             hasDeliveredStart = start == null;
         }
@@ -232,17 +229,7 @@ public final class CursorRouter {
                 return failedFuture(
                         new ServiceException(SpoolError.CURSOR_REROUTED, "A spool has reached the stream."));
             }
-            return cursor.fetchBatch(targetBytes).thenApply(this::probeSpools);
-        }
-
-        @Override
-        public boolean hasAdvanced() {
-            return cursor.hasAdvanced();
-        }
-
-        @Override
-        public void close() {
-            cursor.close();
+            return super.fetchBatch(targetBytes).thenApply(this::probeSpools);
         }
 
         /**

@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The event that ends a verified run keeps its document, from which a stream learns the cause. No consumer accepts it
  * without a successor. Further unverified events lose their documents.
  */
-final class ImageVerifyingCursor implements AsyncCursor {
+class ImageVerifyingCursor implements AsyncCursor {
     private static final long MIN_POLL_NANOS = MILLISECONDS.toNanos(2);
     private static final long MAX_POLL_NANOS = MILLISECONDS.toNanos(250);
 
     private final AsyncCursor cursor;
-    private final SentinelAccess sentinel;
+    private final AsyncSource sentinel;
     private final IngestEnvironment environment;
 
     /** The last sentinel event, if it is verified. */
@@ -46,7 +46,7 @@ final class ImageVerifyingCursor implements AsyncCursor {
 
     /** {@code start} is the sentinel event that the cursor must repeat, or null if it has opened at the present. */
     ImageVerifyingCursor(
-            AsyncCursor cursor, @Nullable SentinelId start, SentinelAccess sentinel, IngestEnvironment environment) {
+            AsyncCursor cursor, @Nullable SentinelId start, AsyncSource sentinel, IngestEnvironment environment) {
         this.cursor = cursor;
         this.sentinel = sentinel;
         this.environment = environment;
@@ -60,16 +60,13 @@ final class ImageVerifyingCursor implements AsyncCursor {
             pollNanos = MIN_POLL_NANOS;
             return cursor.fetchBatch(targetBytes).thenApply(this::verifyEvents);
         }
-        // The read may block, which the caller's thread must not.
-        return CompletableFuture.allOf()
-                .thenComposeAsync(unused -> sentinel.readSentinel(), environment.getExecutor())
-                .thenCompose(parsed -> {
-                    readCounter = parsed instanceof SentinelDocument document ? document.counter() : 0;
-                    if (readCounter > 0) {
-                        nextCounter = Math.min(nextCounter, readCounter + 1);
-                    }
-                    return nextCounter < readCounter ? fetchBatch(targetBytes) : requestBump();
-                });
+        return sentinel.readSentinel().thenCompose(parsed -> {
+            readCounter = parsed instanceof SentinelDocument document ? document.counter() : 0;
+            if (readCounter > 0) {
+                nextCounter = Math.min(nextCounter, readCounter + 1);
+            }
+            return nextCounter < readCounter ? fetchBatch(targetBytes) : requestBump();
+        });
     }
 
     @Override
@@ -85,11 +82,9 @@ final class ImageVerifyingCursor implements AsyncCursor {
     /** Completes with no events after a delay. Requests with one nonce merge, so they do not accumulate while no node can write. */
     private CompletableFuture<List<ChangeEvent>> requestBump() {
         sentinel.requestBarrier(0);
-        var delay = new CompletableFuture<List<ChangeEvent>>();
         long delayNanos = pollNanos;
         pollNanos = Math.min(MAX_POLL_NANOS, 2 * pollNanos);
-        environment.scheduleTask(delayNanos, () -> delay.complete(List.of()));
-        return delay;
+        return environment.createDelay(delayNanos).thenApply(unused -> List.of());
     }
 
     private List<ChangeEvent> verifyEvents(List<ChangeEvent> events) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.spool.EventCodec;
@@ -19,7 +18,6 @@ import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,14 +39,8 @@ public final class SourceReader {
     /** Allows two read timeouts with their reopens, and leaves most of the source's retention to other cursors. */
     private static final long STUCK_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-    /** The source as a reader uses it. No call blocks. */
-    public interface SharedSource extends SentinelAccess {
-        /** Opens a cursor that continues after a discontinuity, whatever the state of the collections. */
-        CompletableFuture<AsyncCursor> openCursor(CollectionFilter coverage, @Nullable ResumeToken token);
-    }
-
     private final Spool spool;
-    private final SharedSource source;
+    private final AsyncSource source;
     private final IngestEnvironment environment;
     private final SpoolSettings settings;
     private final Runnable onEvents;
@@ -59,9 +51,6 @@ public final class SourceReader {
     @GuardedBy("this")
     private final CursorSupervisor supervisor;
 
-    @GuardedBy("this")
-    private @Nullable ResumePoint resumePoint;
-
     /** While there is no resume point, the reader looks for one in the spool's events after this counter. */
     @GuardedBy("this")
     private long startCounter;
@@ -70,6 +59,7 @@ public final class SourceReader {
     @GuardedBy("this")
     private @Nullable CollectionFilter coverage;
 
+    /** The recorder of the last cursor, which knows where the next one continues. */
     @GuardedBy("this")
     private @Nullable SegmentRecorder recorder;
 
@@ -100,7 +90,7 @@ public final class SourceReader {
     /** The reader starts stopped. {@code onEvents} runs after each batch. */
     SourceReader(
             Spool spool,
-            SharedSource source,
+            AsyncSource source,
             IngestEnvironment environment,
             SpoolSettings settings,
             RandomGenerator random,
@@ -170,11 +160,12 @@ public final class SourceReader {
     }
 
     synchronized @Nullable ResumePoint getResumePoint() {
-        return resumePoint;
+        return recorder == null ? null : recorder.getResumePoint();
     }
 
     /** Returns the counter of the last recorded sentinel event, or 0. */
     synchronized long getCounter() {
+        ResumePoint resumePoint = getResumePoint();
         return resumePoint == null ? 0 : resumePoint.sentinel().counter();
     }
 
@@ -194,13 +185,14 @@ public final class SourceReader {
         cursorEventCount = 0;
         // The lookup in the spool can fail like the call of the source.
         completedFuture(requireNonNull(coverage))
-                .thenCompose(selected -> source.openCursor(selected, startRecorder(selected)))
+                .thenCompose(selected -> source.openCursor(READER_ID, selected, startRecorder(selected)))
                 .thenAccept(opened -> startFetching(cursorId, opened))
                 .exceptionally(cause -> handleFailure(cursorId, cause));
     }
 
     /** Returns the token from which the cursor reads the first events that the spool lacks, or null for the present. */
     private synchronized @Nullable ResumeToken startRecorder(CollectionFilter selected) {
+        ResumePoint resumePoint = getResumePoint();
         if (resumePoint == null || spool.getHeldCounters().contains(getCounter())) {
             ResumePoint held = spool.findResumePoint(resumePoint == null ? startCounter : getCounter());
             resumePoint = held == null ? resumePoint : held;
@@ -212,7 +204,6 @@ public final class SourceReader {
     private synchronized void closeCursor() {
         if (recorder != null) {
             recorder.closeRecorder();
-            recorder = null;
         }
         if (cursor != null) {
             cursor.close();
@@ -226,8 +217,8 @@ public final class SourceReader {
             return;
         }
         long nowNanos = environment.getNanos();
-        cursor = new ImageVerifyingCursor(
-                opened, resumePoint == null ? null : resumePoint.sentinel(), source, environment);
+        ResumePoint start = getResumePoint();
+        cursor = new ImageVerifyingCursor(opened, start == null ? null : start.sentinel(), source, environment);
         supervisor.markOpen(nowNanos);
         expectSentinel(nowNanos);
         fetchBatch(cursorId, requireNonNull(cursor));
@@ -260,14 +251,12 @@ public final class SourceReader {
         }
         long nowNanos = environment.getNanos();
         supervisor.markActive(nowNanos);
-        SegmentRecorder current = requireNonNull(recorder);
-        ResumePoint previous = resumePoint;
-        if (current.recordEvents(events, nowNanos)) {
-            resumePoint = current.getResumePoint();
+        long previousCounter = getCounter();
+        if (requireNonNull(recorder).recordEvents(events, nowNanos)) {
             supervisor.markProgress();
             expectSentinel(nowNanos + settings.keepaliveInterval().toNanos() * 5 / 4);
         }
-        if (resumePoint != null && (previous == null || !resumePoint.sentinel().equals(previous.sentinel()))) {
+        if (getCounter() != previousCounter) {
             resetLiveness(sentinelDueNanos);
             return;
         }
@@ -304,7 +293,7 @@ public final class SourceReader {
     @GuardedBy("this")
     private void discardPosition() {
         startCounter = Math.max(startCounter, getCounter());
-        resumePoint = null;
+        recorder = null;
         spool.setHead(null);
     }
 

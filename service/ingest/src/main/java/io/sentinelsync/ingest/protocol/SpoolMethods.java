@@ -1,8 +1,5 @@
 package io.sentinelsync.ingest.protocol;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.sentinelsync.core.BinaryReader;
@@ -23,7 +20,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The RPC methods of a spool. */
@@ -269,21 +265,6 @@ public final class SpoolMethods {
     }
 
     private SpoolMethods() {}
-
-    /** Registers every method. {@code node} returns the node's spool, or throws if there is none. */
-    public static void registerHandlers(Registry registry, Supplier<SpoolNode> node) {
-        for (RpcMethod<ReadRequest, ReadReply> method : Iterables.concat(READ_EVENTS, READ_BACKLOG)) {
-            registry.register(method, request -> node.get().getServer().readEvents(request));
-        }
-        registry.register(AWAIT_HEAD, request -> node.get().getServer().awaitHead(request));
-        registry.register(OFFER_SEGMENTS, request -> node.get().getCopier().offerSegments(request));
-        registry.register(READ_BLOCKS, request -> node.get().getCopier().readBlocks(request));
-        registry.register(
-                REPORT_POSITION, position -> completedFuture(node.get().recordPosition(position)));
-        registry.register(REPORT_SILENCE, report -> completedFuture(node.get().handleSilence(report)));
-        registry.register(GET_STATE, unused -> completedFuture(node.get().getState()));
-        registry.register(GET_STATUS, unused -> completedFuture(node.get().getStatus()));
-    }
 
     private static RpcMethod<ReadRequest, ReadReply> createReadMethod(String name, int version, Lane lane) {
         Codec<List<ChangeEvent>> events = version > 1 && lane == Lane.BULK ? EventCodec.COMPRESSED : EventCodec.PLAIN;

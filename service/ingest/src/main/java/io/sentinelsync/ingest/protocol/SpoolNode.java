@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -96,7 +97,7 @@ public final class SpoolNode implements AutoCloseable {
             NodeId nodeId,
             Spool spool,
             Map<StreamId, StreamFilter> streamFilters,
-            SourceReader.SharedSource source,
+            AsyncSource source,
             IngestEnvironment environment,
             SpoolSettings settings,
             LongSupplier maxBytes,
@@ -126,6 +127,22 @@ public final class SpoolNode implements AutoCloseable {
                 SHORT_PERIOD_NANOS,
                 () -> copier.copySegments(
                         getNeededCounter(), isOvertaken() ? Long.MAX_VALUE : spool.getRecordingCounter()));
+    }
+
+    /** Registers every method of {@link SpoolMethods}. {@code node} returns the node's spool, or throws if there is none. */
+    public static void registerHandlers(SpoolMethods.Registry registry, Supplier<SpoolNode> node) {
+        for (var method : Iterables.concat(SpoolMethods.READ_EVENTS, SpoolMethods.READ_BACKLOG)) {
+            registry.register(method, request -> node.get().server.readEvents(request));
+        }
+        registry.register(SpoolMethods.AWAIT_HEAD, request -> node.get().server.awaitHead(request));
+        registry.register(
+                SpoolMethods.OFFER_SEGMENTS, request -> node.get().copier.offerSegments(request));
+        registry.register(SpoolMethods.READ_BLOCKS, request -> node.get().copier.readBlocks(request));
+        registry.register(SpoolMethods.REPORT_POSITION, position -> node.get().recordPosition(position));
+        registry.register(SpoolMethods.REPORT_SILENCE, report -> node.get().handleSilence(report));
+        registry.register(
+                SpoolMethods.GET_STATE, unused -> completedFuture(node.get().getState()));
+        registry.register(SpoolMethods.GET_STATUS, unused -> completedFuture(node.get().status));
     }
 
     /** Sets the streams for which the spool reads and keeps events. The keys are the IDs of their rules, which requests carry. */
@@ -172,29 +189,21 @@ public final class SpoolNode implements AutoCloseable {
                                 endCounter, count, count < previousCount ? 0 : idleNanos + SHORT_PERIOD_NANOS));
     }
 
-    SpoolServer getServer() {
-        return server;
-    }
-
-    SegmentCopier getCopier() {
-        return copier;
-    }
-
-    PeerState getState() {
+    private PeerState getState() {
         // A reader that cannot write has nothing for its peers to copy, so another one must read as well.
         return new PeerState(
                 reader.isLive() && diskProblem == null, reader.getResumePoint(), copier.hasCopiedAll(), heldCounters);
     }
 
     /** Returns whether this node has a live reader that will deliver the events after the stream's position. */
-    boolean handleSilence(SilenceReport report) {
+    private CompletableFuture<Boolean> handleSilence(SilenceReport report) {
         reader.reportSilence();
-        return reader.isLive() && server.canContinueFrom(report.streamId(), report.sentinel());
+        return completedFuture(reader.isLive() && server.canContinueFrom(report.streamId(), report.sentinel()));
     }
 
-    boolean recordPosition(StreamPosition position) {
+    private CompletableFuture<Boolean> recordPosition(StreamPosition position) {
         streamCounters.put(position.streamId(), position.counter());
-        return true;
+        return completedFuture(true);
     }
 
     private synchronized void superviseReader() {
@@ -243,7 +252,7 @@ public final class SpoolNode implements AutoCloseable {
     }
 
     /** Readers that lag equally learn of it only from the source. After a failure, the lag counts from the peers' counters. */
-    private CompletableFuture<?> readSourceCounter(SourceReader.SharedSource source) {
+    private CompletableFuture<?> readSourceCounter(AsyncSource source) {
         return (reader.isRunning() ? source.readSentinel() : CompletableFuture.<ParsedSentinel>completedFuture(null))
                 .handle((parsed, failure) ->
                         sourceCounter = parsed instanceof SentinelDocument sentinel ? sentinel.counter() : 0);
@@ -329,15 +338,17 @@ public final class SpoolNode implements AutoCloseable {
 
     /** A failure of the disk is reported and survived, because the other spools have the same events. */
     private void repeatAsyncTask(long delayNanos, Supplier<CompletableFuture<?>> task) {
-        CompletableFuture<?> run = environment.createDelay(delayNanos).thenComposeAsync(unused -> isClosed ? completedFuture(null) : task.get(), environment.getExecutor());
+        CompletableFuture<?> run = environment
+                .createDelay(delayNanos)
+                .thenComposeAsync(unused -> isClosed ? completedFuture(null) : task.get(), environment.getExecutor());
         Futures.onCompletion(run, (unused, failure) -> {
-                    if (failure != null) {
-                        reportFailure(ServiceException.unwrapFailure(failure));
-                    }
-                    if (!isClosed) {
-                        repeatAsyncTask(delayNanos, task);
-                    }
-                });
+            if (failure != null) {
+                reportFailure(ServiceException.unwrapFailure(failure));
+            }
+            if (!isClosed) {
+                repeatAsyncTask(delayNanos, task);
+            }
+        });
     }
 
     private void reportFailure(Throwable failure) {

@@ -47,14 +47,16 @@ final class SpoolPeers {
 
     void sendHeartbeats() {
         for (NodeId node : listOtherSpools()) {
-            Futures.onCompletion(environment.callNode(node, SpoolMethods.GET_STATE, true, TIMEOUT), (state, failure) -> {
-                // One late reply does not make a peer dead, because a stand-in's cursor slows a slow source further.
-                if (failure == null) {
-                    recordState(node, state);
-                } else if (!ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
-                    peers.remove(node);
-                }
-            });
+            Futures.onCompletion(
+                    environment.callNode(node, SpoolMethods.GET_STATE, true, TIMEOUT), (state, failure) -> {
+                        // One late reply does not make a peer dead, because a stand-in's cursor slows a slow source
+                        // further.
+                        if (failure == null) {
+                            recordState(node, state);
+                        } else if (!ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT)) {
+                            peers.remove(node);
+                        }
+                    });
         }
     }
 
@@ -63,10 +65,8 @@ final class SpoolPeers {
         return environment.listSpools().stream()
                 .map(peers::get)
                 .filter(peer -> peer != null && environment.getNanos() - peer.receivedAtNanos() < TIMEOUT.toNanos())
-                .map(peer -> Map.entry(
-                        peer, isCurrent(peer.state()) ? 0 : peer.state().isLive() ? 1 : 2))
-                .sorted(Comparator.comparing(Map.Entry::getValue))
-                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparing((Peer peer) -> !isCurrent(peer.state()))
+                        .thenComparing(peer -> !peer.state().isLive()))
                 .toList();
     }
 

@@ -52,18 +52,10 @@ public final class SegmentFile {
 
     /** Finds the end of an existing file, and returns its header unless not even that is intact. */
     synchronized Optional<SegmentHeader> loadFile() {
-        try {
-            long size = disk.getSize(segmentId);
-            while (getSize() < size) {
-                Block block = readSuccessor(lastBlock);
-                if (block.getEndOffset() > size) {
-                    break;
-                }
-                lastBlock = block;
-            }
-        } catch (UncheckedIOException | ServiceException e) {
-            discardBlocksAfter(lastBlock, e);
-        }
+        // The search for the block at the end of the file stops earlier at one that is torn or damaged.
+        long size = disk.getSize(segmentId);
+        lastBlock = new Block(size - Block.SUMMARY_BYTES, 0, 0, 0, 0);
+        findBlock(block -> block.getEndOffset() >= size).ifPresent(last -> lastBlock = last.block());
         return findBlock(block -> true).map(first -> SegmentHeader.decode(first.payload()));
     }
 
@@ -184,7 +176,7 @@ public final class SegmentFile {
         if (cause instanceof UncheckedIOException && !(cause.getCause() instanceof EOFException)) {
             throw new ServiceException(SpoolError.SPOOL_UNAVAILABLE, String.valueOf(cause.getMessage()), cause);
         }
-        if (!isDeleted && intact.getEndOffset() <= getSize()) {
+        if (intact.getEndOffset() < getSize()) {
             lastBlock = intact;
             searchStart = Block.START;
             LOG.warn(
