@@ -86,8 +86,10 @@ final class CheckingSubscriber implements BucketListener, AutoCloseable {
 
     @Override
     public void close() {
-        feed.close();
-        MoreExecutors.shutdownAndAwaitTermination(executor, StreamCluster.TIMEOUT);
+        if (!executor.isShutdown()) {
+            feed.close();
+            MoreExecutors.shutdownAndAwaitTermination(executor, StreamCluster.TIMEOUT);
+        }
     }
 
     private boolean matchesEntries(FeedEntry push, List<LogEntry> entries) {

@@ -54,7 +54,7 @@ final class CrashImage {
         }
     }
 
-    /** Like {@link #tearLogAfter}, but nothing that follows {@code entry} remains. */
+    /** Removes {@code entry} and all later ones from the last segment of the stream's log, if it holds that entry. */
     void cutLogInside(Bytes entry) throws IOException {
         for (Path segment : listFiles("log_inprogress_")) {
             int offset = findEnd(segment, entry);

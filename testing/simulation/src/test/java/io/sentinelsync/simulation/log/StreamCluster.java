@@ -181,14 +181,12 @@ final class StreamCluster implements AutoCloseable {
     private void damageDisk(int index, boolean losesAllFiles) throws IOException {
         awaitRecovery();
         cutLinks((from, to) -> from == index || to == index);
-        Path directory = settings.get(index).dataDirectory();
-        var image = new CrashImage(directory);
-        awaitNode(index).close();
+        CrashImage image = awaitNode(index).crashNode();
         image.tearLogsAnywhere(random);
         image.tearStores(random);
         image.replaceSource();
         if (losesAllFiles) {
-            Directories.deleteIfExists(directory);
+            Directories.deleteIfExists(settings.get(index).dataDirectory());
         }
     }
 
@@ -199,8 +197,7 @@ final class StreamCluster implements AutoCloseable {
         Conditions previous = network.getConditions();
         cutLinks(previous.isCut().or((from, to) -> indexes.contains(from) || indexes.contains(to)));
         for (int index : indexes) {
-            var image = new CrashImage(settings.get(index).dataDirectory());
-            awaitNode(index).close();
+            CrashImage image = awaitNode(index).crashNode();
             image.tearStores(random);
             image.replaceSource();
         }
@@ -214,11 +211,8 @@ final class StreamCluster implements AutoCloseable {
         }
         cutLinks((from, to) -> true);
         List<CrashImage> images = new ArrayList<>();
-        for (ClusterSettings node : settings) {
-            images.add(new CrashImage(node.dataDirectory()));
-        }
         for (int index = 0; index < NODE_COUNT; index++) {
-            awaitNode(index).close();
+            images.add(awaitNode(index).crashNode());
         }
         for (CrashImage image : images) {
             if (defect == PlantedDefect.COMMITS_BEFORE_SYNC) {

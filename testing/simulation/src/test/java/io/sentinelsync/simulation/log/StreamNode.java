@@ -40,6 +40,7 @@ import io.sentinelsync.stream.feed.FeedClient;
 import io.sentinelsync.stream.feed.FeedPublisher;
 import io.sentinelsync.stream.feed.FeedServer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
 
     private final CommitHistory history;
     private final PlantedDefect defect;
+    private final Path directory;
     private final Closer services = Closer.create();
     private final Rpc rpc;
     private final ClusterNode cluster;
@@ -70,6 +72,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
     private final FeedPublisher publisher;
     private final CheckingSubscriber subscriber;
     private volatile ReplicatedLog log;
+    private volatile boolean hasCrashed;
 
     /** Blocks until the node has joined the cluster. */
     StreamNode(
@@ -77,6 +80,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
             throws IOException {
         this.history = history;
         this.defect = defect;
+        directory = settings.dataDirectory();
         RocksResources rocks = addService(new RocksResources(32 << 20));
         rpc = Rpc.start(rpcSettings);
         var meters = new SimpleMeterRegistry();
@@ -84,7 +88,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         ClusterClient client = cluster.getClient();
         FeedClient feeds = addService(FeedClient.start(client, cluster.getRaftHost(), meters, cluster.getTraceLog()));
         var storageSettings = new StorageSettings(
-                settings.dataDirectory().resolve("storage"),
+                directory.resolve("storage"),
                 StreamCluster.NODE_COUNT,
                 Duration.ofSeconds(1),
                 Duration.ofHours(1),
@@ -106,7 +110,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         StreamPlacement placement = awaitPlacement();
         ExecutorService flusher = Executors.newCachedThreadPool(DaemonThreads.createFactory("index-flush-%d"));
         services.register(flusher::shutdown);
-        var index = new RocksIndex(rocks, settings.dataDirectory().resolve("index"), flusher);
+        var index = new RocksIndex(rocks, directory.resolve("index"), flusher);
         stateMachine = addService(new StreamStateMachine(index, MAX_LOG_BYTES, flusher, this));
         publisher = addService(FeedServer.start(client, meters))
                 .addStream(
@@ -161,9 +165,23 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         }
     }
 
+    /**
+     * Stops this node, which must be cut off from the others, and returns its files as they were before the stop. What it
+     * commits after the copy has begun is not recorded, because a crashed node could not have reported it.
+     */
+    CrashImage crashNode() throws IOException {
+        hasCrashed = true;
+        subscriber.close();
+        var image = new CrashImage(directory);
+        close();
+        return image;
+    }
+
     @Override
     public void publishEntry(FeedEntry entry) {
-        history.recordCommit(entry.head().position());
+        if (!hasCrashed) {
+            history.recordCommit(entry.head().position());
+        }
         publisher.publishEntry(defect.alterPublishedEntry(entry));
     }
 
