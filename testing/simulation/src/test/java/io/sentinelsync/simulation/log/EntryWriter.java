@@ -64,6 +64,10 @@ final class EntryWriter {
         lastHash = encoded.computeHash();
         history.recordProposal(lastHash, entry);
         pendingAppends.add(log.append(encoded));
+        if (random.nextInt(30) == 0) {
+            // Every member and every read of the log must reject the second copy.
+            var unused = log.append(encoded);
+        }
     }
 
     private static boolean isAccepted(CompletableFuture<Bytes> append) {
