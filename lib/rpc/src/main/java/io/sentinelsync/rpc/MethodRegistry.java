@@ -38,6 +38,8 @@ final class MethodRegistry {
         List<RpcMethod<?, ?>> otherVersions = registrations.values().stream()
                 .<RpcMethod<?, ?>>map(Registration::method)
                 .filter(method -> method.getWireId().nameHash() == wireId.nameHash())
+                // A starting node can have registered the requested version since the lookup above.
+                .filter(method -> method.version() != wireId.version())
                 .toList();
         if (otherVersions.isEmpty()) {
             throw new ServiceException(
