@@ -44,7 +44,7 @@ class RatisInternalsTest {
                 Arguments.of(
                         "impl/LeaderElection",
                         "3db2dcdb9351",
-                        "RatisTransport: a candidate awaits its calls, and ignores the vote of an empty member"),
+                        "RatisTransport: a candidate awaits its calls, ignores the vote of an empty member, and leads only if it is still a candidate under the server lock"),
                 Arguments.of(
                         "impl/VoteContext",
                         "6ac1abcc18dd",
@@ -167,6 +167,12 @@ class RatisInternalsTest {
                         .until(() -> getMember(group, follower).isCaughtUp());
 
                 assertThat(group.getNode(follower).log().isCaughtUp()).isFalse();
+                // What the member acknowledged before it lost its disk no longer counts towards a majority.
+                assertThat(getLeaderMember(group).getAppenders())
+                        .filteredOn(appender -> appender.getMember()
+                                .equals(group.getMembers(follower).get(0)))
+                        .extracting(PipelinedAppender::getMatchIndex)
+                        .containsExactly(RaftLog.INVALID_LOG_INDEX);
             } finally {
                 workerStart.complete(true);
             }
