@@ -15,6 +15,8 @@ Raft commit, and failover counts against the 2 s failure limit.
 - Barriers commit an empty record, because Ratis's linearizable read can be stale on a deposed leader.
 - Ratis checks its quorum only when idle and commits nothing before its own disk has synced. `LeaderWatchdog` covers both.
 
+[ratis-overrides.md](ratis-overrides.md) lists every override with its gain.
+
 ## Measurements
 
 Three JVMs (JDK 17, G1, 2 GB) on loopback and one disk. **The 32-core machine had a load average of 60 to 215 from other work**,
