@@ -14,7 +14,7 @@ unrelated constants. None of these changes was made for speed, and none was benc
 
 ## One setting for failure detection
 
-We considered passing a settings object to each detector. About 35 classes in nine modules have such a timeout, and several are protocol classes that
+We considered passing a settings object to each detector. More than 30 classes have such a timeout, and several are protocol classes that
 receive no settings, so this would have added a constructor parameter to each and to its tests. We chose a setting for the whole process, like the heap
 size from which `MemoryBudget` derives its limits. The risk is a class that computes its constant before the setting is applied, so `FailureTimeouts`
 stops the start in that case. The cost is that nodes in one JVM cannot have different values.
@@ -29,7 +29,7 @@ its nodes had not joined after 180 s; a search for the metadata leader lasts onl
 
 Error Prone's `FutureReturnValueIgnored` reported about 175 places in production code. Most were socket writes, timers and final `whenComplete` callbacks. The
 last two dropped any exception of their task. Logging the result of `whenComplete` would not have been enough: if the source has failed, that failure
-replaces the callback's exception. So `Futures.onCompletion` uses `handle`.
+replaces the callback's exception. So `Futures.onCompletion` uses `handle`. The check is still off for test code, which had about 70 findings.
 
 ## Positional codecs stay
 
