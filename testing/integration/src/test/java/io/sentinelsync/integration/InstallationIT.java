@@ -242,6 +242,27 @@ class InstallationIT {
         }
     }
 
+    /** A node has no clients after its restart, and would be overloaded by all clients of the next node that fails. */
+    @Test
+    void spreadsReconnectingClientsWhileOneNodeHasNone() throws Exception {
+        while (streams.size() < 90) {
+            openStream();
+        }
+        streams.stream()
+                .filter(stream -> stream.node().equals("sync-0"))
+                .forEach(stream -> stream.body().close());
+        checkStreamsContinue(streams.stream()
+                .filter(stream -> !stream.node().equals("sync-0"))
+                .toList());
+
+        List<String> nodes = new ArrayList<>();
+        while (nodes.size() < 25) {
+            nodes.add(openStream().node());
+        }
+
+        assertThat(nodes).contains("sync-0").containsAnyOf("sync-1", "sync-2");
+    }
+
     @Test
     void closesConnectionsOfSilentNodeAfterReload() throws Exception {
         ProcessHandle master = loadBalancer.getProcess();
