@@ -38,7 +38,7 @@ public final class BackgroundBudget {
     private static final double MIN_BYTES_PER_CORE_SECOND = 2e6;
 
     /** Several times what a core can scan, so that only contention that lasts for several intervals delays any work. */
-    private static final double MAX_BYTES_PER_CORE_SECOND = 200e6;
+    private static final double MAX_BYTES_PER_CORE_SECOND = 100e6;
 
     /** How much unused time carries over. It exceeds the period of the callers' timers. */
     private static final long MAX_CREDIT_NANOS = MILLISECONDS.toNanos(100);

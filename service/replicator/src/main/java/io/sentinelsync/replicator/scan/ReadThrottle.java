@@ -73,7 +73,9 @@ final class ReadThrottle {
         readCount++;
         // The size of this read is unknown, so it pays for as many bytes as the last one had.
         budget.chargeBytes(selectWork(isUrgent), lastReadBytes, nowNanos);
-        long chunkBytes = limits.getChunkBytes();
+        // A confirmation can wait behind a whole chunk, so a low budget makes the chunks smaller and not just rarer.
+        long chunkBytes =
+                Math.min(limits.getChunkBytes(), (long) (budget.getBytesPerSecond() * TARGET_READ_NANOS / 2e9));
         double nanosPerByte = 0;
         if (limits.clusterBytesPerSecond() > 0) {
             nanosPerByte = 1e9 * workerCount / limits.clusterBytesPerSecond();

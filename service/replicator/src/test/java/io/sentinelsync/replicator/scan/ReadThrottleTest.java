@@ -41,6 +41,20 @@ class ReadThrottleTest {
         assertThat(readCount).isBetween(minCount, maxCount);
     }
 
+    @Test
+    void shrinksChunksWhileBudgetIsLow() {
+        long nowNanos = 0;
+        assertThat(throttle.startRead("orders", 1, 1000, false, 1, nowNanos).chunkBytes())
+                .isEqualTo(4 << 20);
+        for (; nowNanos < SECONDS.toNanos(5); nowNanos += BackgroundBudget.SAMPLE_PERIOD_NANOS) {
+            budget.chargeBytes(BackgroundBudget.Work.REPAIR, 1, nowNanos);
+            budget.recordDelays(MILLISECONDS.toNanos(10), 0, nowNanos);
+        }
+
+        assertThat(throttle.startRead("orders", 1, 1000, false, 1, nowNanos).chunkBytes())
+                .isEqualTo(500_000);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "1, 3840, 3840, 1, 1, 1024",
