@@ -44,7 +44,7 @@ request, so polls that hang or are discarded count too. A new leader cannot exte
 |---|---|
 | Compare document counts | Rejected: the index holds only the documents that the rules select |
 | Repeat the snapshot's scan slowly | Rejected: it transfers whole documents, a filtered page can examine a whole range, and its requests would pace other streams' shared scans |
-| Treat an insert of an indexed key as evidence | Not built: spools do not store the operation type, and an `$out` with new keys has no such insert. It would detect the loss of a few documents from a large collection at once |
+| Treat an insert of an indexed key as evidence | Added with feature level 4, at which spools store that an event is an insert. It is exact, precedes the next checkpoint, and needs no read that the stream did not make already. An `$out` with only new keys has no such insert, so the probe stays; every old key is then missing |
 | Ask the source for 500 indexed keys after each poll | Chosen. Its cost is independent of the source's size, it needs no timer, and the existing verification scan decides every suspicion |
 
 The first version scanned after one probe. `BenchFaultIT.keepsInvariantsUnderRandomFaults` then failed once with `no_silent_resnapshot` during a rolling restart.

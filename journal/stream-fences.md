@@ -47,10 +47,20 @@ shares the repairs' limit of one a second above the clock. None of these costs w
 
 `UnroutedStreamTest` changed with the design: the first bypass is answered by the second bump, not the first.
 
-## Not covered
+## A log that resumes without one member
 
-A log that resumes unverified and a source that is restored to the same moment still go back together, in a single stream too. A fence at every
-unverified start would cover that with one old disk. But if all disks are old, the lost history would then be 2^28 counters ahead for each restart in it.
+A log that resumed unverified went back together with a source that was restored to the same moment: in `LostSuffixIT`, checkpoint 67764224 fell to 4390912.
+The metadata's ceiling is the evidence that survives, because it was stored before any of the lost counters was issued. So the leader fences its own stream,
+unless all members show that the log is complete. A fence at every unverified start was rejected: if all disks are old, the lost history would be 2^28 counters ahead for each restart in it.
+
+One case remains, because the metadata can lose its end in the same way. The running nodes A and B cannot distinguish these executions:
+
+1. All nodes stop at time T. A and B start again, and C stays down.
+2. A stops at T. B and C repair the sentinel any number of times, each of which starts a higher range, and publish checkpoints. They stop. B's disk and the source return to T. A and B start, and C stays down.
+
+In both, A, B and the source have the same state, and the request of a client that has cleared its data is the same. Any ID that they choose without C
+can be below the second execution's checkpoints. Waiting for C would stop every stream in the first execution, although two of three nodes are intact. A fence at the
+clock's counter would cover the second if the clocks are right, but I2 allows a clock only in an operator's takeover, which is the remedy.
 
 ## Clients without data
 

@@ -28,6 +28,9 @@ final class ElectionTimer {
     private static final int TICKS_PER_TURN = FailureTimeouts.scaleCount(2);
 
     private static final int FALLBACK_TICKS = FailureTimeouts.scaleCount(20);
+    /** Leaves the other members this timer's turns and one timeout of Ratis's. */
+    private static final int DECLINING_TICKS = 2 * FALLBACK_TICKS;
+
     private static final int PRE_VOTE_VALIDITY_TICKS = FailureTimeouts.scaleCount(4);
 
     private record Leader(RaftPeerId id, Address address, long term) {}
@@ -97,6 +100,15 @@ final class ElectionTimer {
                 && silentTicks.get() < FALLBACK_TICKS
                 && leader.term() == member.getDivision().getInfo().getCurrentTerm()
                 && leader.term() == member.getLastEntry().term();
+    }
+
+    /**
+     * Returns whether this member must not campaign yet, because its state machine declines leadership. It campaigns if no
+     * other member wins, because it may have the only complete log, or all members may decline.
+     */
+    boolean isDeclining() {
+        return silentTicks.get() < DECLINING_TICKS
+                && !member.getGroup().getStateMachine().canLead();
     }
 
     /** Counts ticks instead of time, so that a pause of this process is not taken for the leader's silence. */

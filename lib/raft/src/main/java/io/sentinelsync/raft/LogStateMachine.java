@@ -51,7 +51,7 @@ public interface LogStateMachine {
      */
     default void onEntryCommitted(long index, Bytes entry) {}
 
-    /** Returns false to decline leadership transfers. Unlike the calls above, it comes at any time and must not block. */
+    /** Returns false to decline leadership transfers and to campaign last. Unlike the calls above, it comes at any time and must not block. */
     default boolean canLead() {
         return true;
     }

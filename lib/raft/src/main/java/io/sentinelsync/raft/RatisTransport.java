@@ -62,6 +62,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         if (!member.mayCampaign()) {
             throw new IOException("This member does not campaign until it has caught up");
         }
+        if (request.getPreVote() && member.getElectionTimer().isDeclining()) {
+            throw new IOException("This member leaves the election to those that can lead");
+        }
         Member voter = getReceiver(request.getServerRequest());
         RaftProtocol.VoteReply reply = callMember(
                 voter,

@@ -45,6 +45,28 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void electsMemberThatCannotLeadOnlyIfNoOtherCan() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            for (int round = 0; round < 6; round++) {
+                group.awaitConvergence();
+                int leader = group.awaitLeader();
+                int declining = (leader + 1 + round / 3) % 3;
+                group.getNode(declining).state().canLead = false;
+
+                group.stopNodes(leader);
+
+                assertThat(group.awaitLeader()).as("leader in round=%d", round).isNotEqualTo(declining);
+                group.getNode(declining).state().canLead = true;
+                group.startNodes(leader);
+            }
+            group.awaitConvergence();
+            IntStream.range(0, 3).forEach(index -> group.getNode(index).state().canLead = false);
+            group.stopNodes(group.awaitLeader());
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
     void replicatesEntryOfMaximumSizeAndRefusesLargerOne() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             group.commitEntries(1, ReplicatedLog.MAX_ENTRY_BYTES);

@@ -381,7 +381,7 @@ public final class IngestService implements AutoCloseable {
 
         @Override
         public CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes) {
-            return supplyAsync(() -> traceBumps(cursor.fetchBatch(targetBytes)), pool);
+            return supplyAsync(() -> convertToFeatureLevel(traceBumps(cursor.fetchBatch(targetBytes))), pool);
         }
 
         @Override
@@ -392,6 +392,18 @@ public final class IngestService implements AutoCloseable {
         @Override
         public void close() {
             cursor.close();
+        }
+
+        /** A node of an earlier release cannot decode the mark of an insert in a spool's events. */
+        private List<ChangeEvent> convertToFeatureLevel(List<ChangeEvent> batch) {
+            return cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_4)
+                    ? batch
+                    : batch.stream()
+                            .map(event -> event instanceof ChangeEvent.DocumentChange change
+                                    ? new ChangeEvent.DocumentChange(
+                                            change.collection(), change.key(), change.document())
+                                    : event)
+                            .toList();
         }
 
         private List<ChangeEvent> traceBumps(List<ChangeEvent> batch) {

@@ -6,9 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** An event of a {@link ChangeCursor}. Documents are BSON post-images as of the write, and null after a delete. */
 public sealed interface ChangeEvent {
-    /** A write to a selected collection. */
+    /**
+     * A write to a selected collection.
+     *
+     * @param isInsert true only if the key did not exist; false proves nothing
+     */
     record DocumentChange(
-            String collection, DocumentKey key, @Nullable Bytes document) implements ChangeEvent {}
+            String collection, DocumentKey key, @Nullable Bytes document, boolean isInsert) implements ChangeEvent {
+        public DocumentChange(String collection, DocumentKey key, @Nullable Bytes document) {
+            this(collection, key, document, false);
+        }
+    }
 
     /** A write to the sentinel. Only these events expose a token, because they pass every stream's filter. */
     record SentinelChange(ResumeToken token, @Nullable Bytes document) implements ChangeEvent {}

@@ -41,6 +41,11 @@ public interface SentinelStore {
      */
     boolean replaceSentinel(@Nullable Bytes expected, BsonDocument replacement);
 
+    /** Stores {@code nonce} in a document beside the sentinel, by which two nodes can tell that they reach one database. */
+    void writeMarker(long nonce);
+
+    boolean hasMarker(long nonce);
+
     /** Returns, without blocking, whether a server that accepts writes has recently answered a heartbeat. */
     boolean isReachable();
 }

@@ -167,6 +167,9 @@ final class ModelSource {
     /** Whether a held cursor reports progress, as one does that skips writes to other databases. */
     boolean advancesHeldCursors;
 
+    /** Whether events distinguish inserts, which spools do from feature level 4. */
+    boolean reportsInserts = true;
+
     boolean reportsIdentities = true;
     boolean hasSilentChanges = true;
     SourceException postImageTimeout;
@@ -416,11 +419,12 @@ final class ModelSource {
         StoredCollection stored = commit.collections.getOrDefault(
                 collection, new StoredCollection("identity" + commit.sequence, new TreeMap<>()));
         SortedMap<Integer, ModelDocument> documents = new TreeMap<>(stored.documents());
+        boolean isInsert = reportsInserts && document != null && !documents.containsKey(id);
         documents.compute(id, (key, previous) -> document);
         commit.collections = new TreeMap<>(commit.collections);
         commit.collections.put(collection, new StoredCollection(stored.identity(), documents));
         commit.dataEvent = new ChangeEvent.DocumentChange(
-                collection, KEYS.get(id), document == null ? null : document.encode(paddingBytes));
+                collection, KEYS.get(id), document == null ? null : document.encode(paddingBytes), isInsert);
     }
 
     private Commit appendCommit() {

@@ -29,6 +29,18 @@ class TruncationTest extends ScenarioTestBase {
         assertThat(source.scannedCollections.elementSet()).containsExactly(ORDERS);
     }
 
+    /** No probe succeeds, as none reaches the omitted document in time if the collection is large. */
+    @Test
+    void removesDocumentThatOutOmittedBeforeNextCheckpointWithoutProbe() {
+        source.beforeProbe = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
+        };
+        source.truncateCollection(ORDERS);
+        IntStream.range(1, DOCUMENT_COUNT).forEach(id -> source.putDocument(ORDERS, id, FIRST_OWNER, false));
+
+        assertResnapshotsOnce(COLLECTION_REPLACED);
+    }
+
     @Test
     void continuesSearchAfterEachChangeOfLeader() {
         rewriteOrdersWithout(DOCUMENT_COUNT - 1);
@@ -108,7 +120,9 @@ class TruncationTest extends ScenarioTestBase {
         assertThat(probeCount).hasValue(0);
     }
 
+    /** The inserts are not marked, so only a probe can find the omitted document. */
     private void rewriteOrdersWithout(int omittedId) {
+        source.reportsInserts = false;
         simulation.truncateCollection(ORDERS);
         IntStream.range(0, DOCUMENT_COUNT)
                 .filter(id -> id != omittedId)

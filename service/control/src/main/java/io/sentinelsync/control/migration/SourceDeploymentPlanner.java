@@ -122,6 +122,9 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     }
 
     private Decision planChangeOnce(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
+        if (active.getLatestRules().revision() > Integer.MAX_VALUE - MAX_REVISION_STEP) {
+            return decideMigration("The stream has used up its revision numbers, and a new stream starts at 0.");
+        }
         var replicator = new ReplicatorClient(cluster);
         StreamStatus status = replicator.getStatus(active.id()).join();
         if (status.state() == StreamState.STALLED) {
@@ -178,9 +181,8 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     private StreamRules createRevision(StreamRecord active, String rulesText) {
         StreamRules latest = active.getLatestRules();
         var random = new SecureRandom();
-        // A restore of the metadata can lose a revision that a log or a gateway still names. A random step keeps the
-        // next one
-        // from taking its number.
+        // A restore of the metadata can lose a revision that a log or a gateway still names.
+        // A random step keeps the next revision from taking its number.
         return new StreamRules(
                 StreamId.generate(random),
                 Math.addExact(latest.revision(), 1 + random.nextInt(MAX_REVISION_STEP)),

@@ -35,6 +35,10 @@ public final class EventCodec {
     private static final int DELETE = 1;
     private static final int SENTINEL = 2;
     private static final int DISCONTINUITY = 3;
+
+    /** Needs feature level 4. */
+    private static final int INSERT = 4;
+
     private static final int EVENT_OVERHEAD_BYTES = 64;
 
     private EventCodec() {}
@@ -66,7 +70,8 @@ public final class EventCodec {
             return new DocumentChange(
                     change.collection(),
                     change.key(),
-                    Bytes.wrap(change.document().toArray()));
+                    Bytes.wrap(change.document().toArray()),
+                    change.isInsert());
         }
         return event instanceof SentinelChange change && change.document() != null
                 ? new SentinelChange(
@@ -82,7 +87,7 @@ public final class EventCodec {
         for (ChangeEvent event : events) {
             if (event instanceof DocumentChange change) {
                 Bytes document = change.document();
-                writer.writeByte(document == null ? DELETE : WRITE);
+                writer.writeByte(document == null ? DELETE : change.isInsert() ? INSERT : WRITE);
                 writeCollection(change.collection(), collectionIndexes, writer);
                 change.key().writeTo(writer);
                 if (document != null) {
@@ -109,11 +114,12 @@ public final class EventCodec {
     private static ChangeEvent readEvent(BinaryReader reader, List<String> collections) {
         int type = reader.readByte();
         return switch (type) {
-            case WRITE, DELETE ->
+            case WRITE, DELETE, INSERT ->
                 new DocumentChange(
                         readCollection(reader, collections),
                         DocumentKey.readFrom(reader),
-                        type == WRITE ? reader.readBytes() : null);
+                        type == DELETE ? null : reader.readBytes(),
+                        type == INSERT);
             case SENTINEL -> new SentinelChange(ResumeToken.readFrom(reader), reader.readBytes());
             case DISCONTINUITY -> new Discontinuity(reader.readString(), reader.readStrings());
             default ->

@@ -56,7 +56,7 @@ class SpoolFilesTest {
             DocumentKey key = DocumentKey.fromBsonValue(new BsonInt32(counter));
             List<ChangeEvent> events = List.of(
                     createSentinel("token" + counter, counter),
-                    new DocumentChange("orders", key, Bytes.fromUtf8("document" + counter)),
+                    new DocumentChange("orders", key, Bytes.fromUtf8("document" + counter), counter % 2 == 0),
                     new DocumentChange("log_1", key, null),
                     new ChangeEvent.Discontinuity("renamed", List.of("log_1", "log_2")));
             recorded.addAll(events);

@@ -82,7 +82,9 @@ public final class DocumentEvaluator {
         List<StreamEvent> evaluated = new ArrayList<>(events.size());
         for (ChangeEvent event : events) {
             if (event instanceof ChangeEvent.DocumentChange change) {
-                evaluated.add(evaluateDocument(change.collection(), change.key(), change.document(), compression));
+                EvaluatedDocument document =
+                        evaluateDocument(change.collection(), change.key(), change.document(), compression);
+                evaluated.add(change.isInsert() ? document.asInsert() : document);
             } else if (event instanceof ChangeEvent.SentinelChange change) {
                 evaluated.add(parseSentinel(change));
             } else if (event instanceof ChangeEvent.Discontinuity discontinuity) {

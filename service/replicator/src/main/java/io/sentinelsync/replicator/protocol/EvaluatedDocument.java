@@ -10,10 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indexRecord null if the document is deleted or outside the rules
  * @param contentHash identifies the key and the content, whatever the rules select
+ * @param isInsert whether the source reported that the key did not exist
  */
 public record EvaluatedDocument(
         String collection,
         Bytes indexKey,
         List<Row> rows,
         @Nullable Bytes indexRecord,
-        long contentHash) implements StreamEvent {}
+        long contentHash,
+        boolean isInsert)
+        implements StreamEvent {
+    public EvaluatedDocument(
+            String collection, Bytes indexKey, List<Row> rows, @Nullable Bytes indexRecord, long contentHash) {
+        this(collection, indexKey, rows, indexRecord, contentHash, false);
+    }
+
+    EvaluatedDocument asInsert() {
+        return new EvaluatedDocument(collection, indexKey, rows, indexRecord, contentHash, true);
+    }
+}

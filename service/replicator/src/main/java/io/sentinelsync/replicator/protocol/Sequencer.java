@@ -64,15 +64,15 @@ final class Sequencer {
         rejectedDocumentCount = logged.rejectedDocumentCount();
     }
 
-    /** Applies a source write: a PUT for each row of {@code document}, and a REMOVE for each row that it lost. */
-    void applyChange(EvaluatedDocument document) {
+    /** Applies a source write: a PUT for each row of {@code document}, and a REMOVE for each row that it lost. Returns whether the index had the document. */
+    boolean applyChange(EvaluatedDocument document) {
         changeCount++;
         documentOpId = getNextOpId();
         Bytes current = document.indexRecord();
         if (index.isKnownUnmoved(document.indexKey(), current)) {
             document.rows().forEach(this::addPut);
             addIndexChange(new IndexChange(document.indexKey(), current));
-            return;
+            return true;
         }
         Bytes previous = index.readValue(document.indexKey());
         if (previous != null && (current == null || !IndexRecords.haveSameLocations(previous, current))) {
@@ -84,6 +84,7 @@ final class Sequencer {
             addPut(row);
         }
         replaceRecord(document.indexKey(), previous, current);
+        return previous != null;
     }
 
     /** Applies a scan's result: only the rows that differ from the {@code previous} record become operations. */

@@ -149,6 +149,18 @@ final class SnapshotScanner {
         chunks.observeChange(document);
     }
 
+    /**
+     * Reports the insert of a key that the index had. If that key has been scanned, the source has removed it without an event,
+     * as DocumentDB's {@code $out} does before it inserts its result, and can have removed others.
+     */
+    void observeRepeatedInsert(EvaluatedDocument document) {
+        String collection = document.collection();
+        if (catalog.getIdentities().containsKey(collection)
+                && ranges.findRange(collection, document.indexKey()) == null) {
+            replacedCollections = catalog.widenScope(Set.of(collection));
+        }
+    }
+
     void observeSentinel(SentinelId sentinel, long nowNanos) {
         chunks.observeSentinel(sentinel, nowNanos);
         truncations.observeSentinel();

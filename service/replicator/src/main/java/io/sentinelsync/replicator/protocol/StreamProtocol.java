@@ -319,7 +319,10 @@ public final class StreamProtocol {
         switch (position.observeChange(document.contentHash())) {
             case APPLY -> {
                 scanner.observeChange(document);
-                sequencer.applyChange(document);
+                if (sequencer.applyChange(document) && document.isInsert()) {
+                    scanner.observeRepeatedInsert(document);
+                }
+                rescanReplacedCollections(nowNanos);
                 entries.appendIfFull(nowNanos);
             }
             case RESNAPSHOT -> handleMismatch(nowNanos);
@@ -489,12 +492,18 @@ public final class StreamProtocol {
                 return;
             }
         }
-        snapshots.rescanCollections(
-                scanner.getReplacedCollections(),
-                Reason.of(
-                        ReplicatorError.COLLECTION_REPLACED,
-                        "A collection was dropped, renamed or replaced without change events."),
-                nowNanos);
+        rescanReplacedCollections(nowNanos);
+    }
+
+    private void rescanReplacedCollections(long nowNanos) {
+        if (!scanner.getReplacedCollections().isEmpty()) {
+            snapshots.rescanCollections(
+                    scanner.getReplacedCollections(),
+                    Reason.of(
+                            ReplicatorError.COLLECTION_REPLACED,
+                            "A collection was dropped, renamed or replaced without change events."),
+                    nowNanos);
+        }
     }
 
     private boolean isAtOrBelowFloor() {

@@ -169,6 +169,8 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         StreamRules rules = current.listRules().stream()
                 .filter(candidate -> candidate.revision() >= revision)
                 .findFirst()
+                // A seal needs a leader, whatever its rules.
+                .or(() -> Optional.of(current.getLatestRules()).filter(latest -> current.sealRequested()))
                 .orElseThrow(() -> new ServiceException(
                         ReplicatorError.STREAM_UNAVAILABLE,
                         "The metadata lacks the rules with revision=%d of streamId=%s. Remedy: deploy the rules with --migrate."

@@ -15,6 +15,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.node.TestCluster;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.ErrorCode;
@@ -241,6 +242,40 @@ class ReplicatorServiceIT {
         cluster.startNodes(0, 1, 2);
         startStream(maxLogBytes, Long.MAX_VALUE);
         waitForState(StreamState.RESNAPSHOTTING);
+
+        requestSeal();
+
+        assertThat(waitForState(StreamState.RETIRED).checkpointId()).isPositive();
+    }
+
+    @Test
+    void sealsStreamWhoseLoggedRulesTheMetadataHasLost() {
+        startStream(Long.MAX_VALUE);
+        waitForState(StreamState.STREAMING);
+        var revision = new StreamRules(
+                new StreamId(0x123456789abdL), 7, 2, STREAM.rulesText().replace(", notes", ""), Map.of());
+        getMetadata()
+                .update((snapshot, changes) -> changes.put(
+                        StreamRecord.TABLE.getKey(STREAM_ID),
+                        STREAM.withHistory(STREAM.getHistoryOrInitial().withRevision(revision, false))))
+                .join();
+        await().atMost(TestCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> nodes.get(0)
+                                .feeds
+                                .readLatestHead(STREAM_ID)
+                                .join()
+                                .rules()
+                                .published()
+                        == revision.revision());
+        nodes.values().forEach(ReplicatorNode::close);
+        getMetadata()
+                .update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM))
+                .join();
+        cluster.stopNodes(0, 1, 2);
+        cluster.startNodes(0, 1, 2);
+        startStream(Long.MAX_VALUE);
+        waitForStatus(status -> status.reason().contains("The metadata lacks the rules"));
 
         requestSeal();
 

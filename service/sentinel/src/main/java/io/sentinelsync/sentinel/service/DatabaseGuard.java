@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -21,13 +22,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets this node use its source only at an address that the {@link SourceRecord} has. A node with another address writes
- * nothing there. If the cluster's sentinel advances there all the same, the other nodes are writing it, so the address
- * is another route to their database and the node records it. The sentinel of a copy never advances. Thread-safe.
+ * no sentinel there. If the cluster's sentinel advances there all the same, the address is another route to the cluster's
+ * database or a live mirror of it. The node then writes a marker, and records the address once another node finds that
+ * marker. The sentinel of a copy never advances, and a marker in a mirror never reaches the original. Thread-safe.
  */
 final class DatabaseGuard implements DatabaseCheck {
     private final ClusterClient cluster;
@@ -36,6 +39,7 @@ final class DatabaseGuard implements DatabaseCheck {
     private final SourceAddress address;
     private final SourceViews views;
     private final DataLossGuard dataLoss;
+    private final long markerNonce = ThreadLocalRandom.current().nextLong();
 
     /** The first of the cluster's sentinels that this node read at an address that is not recorded. */
     private volatile @Nullable SentinelId firstSentinel;
@@ -136,12 +140,20 @@ final class DatabaseGuard implements DatabaseCheck {
         if (first == null) {
             firstSentinel = current;
         }
-        if (first != null && current.counter() > first.counter()) {
+        if (first != null && current.counter() > first.counter() && isWriteVisibleToPeers()) {
             // A move of the source starts an epoch, so a sentinel from before it proves nothing.
             addAddress(latest -> latest.allowsName(address), current.epoch());
         } else if (getRecord().addresses().isEmpty() && isSelectedAfterUpgrade(sentinel)) {
             addAddress(latest -> latest.addresses().isEmpty());
         }
+    }
+
+    private boolean isWriteVisibleToPeers() {
+        if (!metadata.getSnapshot().isEnabled(FeatureLevel.LEVEL_4)) {
+            return true;
+        }
+        store.writeMarker(markerNonce);
+        return views.isMarkerVisible(markerNonce);
     }
 
     private boolean isSelectedAfterUpgrade(@Nullable Bytes sentinel) {

@@ -12,6 +12,7 @@ import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.sentinel.protocol.SourceView;
 import io.sentinelsync.source.SentinelStore;
@@ -28,6 +29,10 @@ final class SourceViews {
     private static final RpcMethod<Boolean, SourceView> GET_VIEW = new RpcMethod<>(
             "sentinel.getSourceView", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SourceView.class));
 
+    /** Returns whether the node has a recorded address and finds the request's nonce there. Needs feature level 4. */
+    private static final RpcMethod<Long, Boolean> FIND_MARKER =
+            new RpcMethod<>("sentinel.findMarker", Lane.CONTROL, Codec.ofJson(Long.class), RpcMethod.ACKNOWLEDGEMENT);
+
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     private final ClusterClient cluster;
@@ -42,6 +47,20 @@ final class SourceViews {
                         shouldRead -> CompletableFuture.supplyAsync(
                                 () -> new SourceView(address, shouldRead ? findOwnId(store.readSentinel()) : null),
                                 blockingPool));
+        cluster.rpc()
+                .register(
+                        FIND_MARKER,
+                        nonce -> CompletableFuture.supplyAsync(
+                                () -> SourceRecord.readFrom(cluster.metadata().getSnapshot())
+                                                .hasAddress(address)
+                                        && store.hasMarker(nonce),
+                                blockingPool));
+    }
+
+    /** Returns whether any node finds the marker {@code nonce} at a recorded address. Blocks. */
+    boolean isMarkerVisible(long nonce) {
+        List<NodeRecord> nodes = cluster.metadata().getSnapshot().list(NodeRecord.TABLE);
+        return cluster.callLiveNodes(nodes, FIND_MARKER, nonce, TIMEOUT).join().containsValue(true);
     }
 
     /** Returns the addresses of this node and of the peers that answer. Blocks. */

@@ -12,6 +12,7 @@ import org.bson.BsonInt64;
 
 /** One node's connection to a sentinel in memory. */
 final class FakeSentinelStore implements SentinelStore {
+    private volatile long markerNonce;
     /** The source's side, shared by all connections. */
     static final class Database {
         private final List<SentinelDocument> events = new ArrayList<>();
@@ -92,6 +93,16 @@ final class FakeSentinelStore implements SentinelStore {
             }
             return matches;
         }
+    }
+
+    @Override
+    public void writeMarker(long nonce) {
+        markerNonce = nonce;
+    }
+
+    @Override
+    public boolean hasMarker(long nonce) {
+        return markerNonce == nonce;
     }
 
     @Override

@@ -29,6 +29,7 @@ final class ChangeEventParser {
     private record CollectionName(String text, boolean isSelected) {}
 
     private enum Effect {
+        INSERT,
         WRITE,
         DELETE,
         OTHER
@@ -72,19 +73,20 @@ final class ChangeEventParser {
                 && !(collection.text().equals(SentinelStore.COLLECTION) && id.hasString(SentinelStore.DOCUMENT_ID))) {
             return null;
         }
-        if (effect == Effect.WRITE && postImage == null && !isExcluded) {
+        if (effect != Effect.DELETE && postImage == null && !isExcluded) {
             return createDiscontinuity(event, "The post-image of an event was not stored or has expired");
         }
-        Bytes document = effect == Effect.WRITE ? postImage : null;
+        Bytes document = effect == Effect.DELETE ? null : postImage;
         return collection.isSelected()
-                ? new DocumentChange(collection.text(), DocumentKey.fromElement(id), document)
+                ? new DocumentChange(collection.text(), DocumentKey.fromElement(id), document, effect == Effect.INSERT)
                 : new SentinelChange(new ResumeToken(Bytes.wrap(token.toArray())), document);
     }
 
     private static Effect parseEffect(BsonScanner operationType) {
-        if (operationType.hasString("update")
-                || operationType.hasString("insert")
-                || operationType.hasString("replace")) {
+        if (operationType.hasString("insert")) {
+            return Effect.INSERT;
+        }
+        if (operationType.hasString("update") || operationType.hasString("replace")) {
             return Effect.WRITE;
         }
         return operationType.hasString("delete") ? Effect.DELETE : Effect.OTHER;

@@ -243,6 +243,16 @@ public final class MongoSource implements Source {
     }
 
     @Override
+    public void writeMarker(long nonce) {
+        sentinel.writeMarker(nonce);
+    }
+
+    @Override
+    public boolean hasMarker(long nonce) {
+        return sentinel.hasMarker(nonce);
+    }
+
+    @Override
     public List<SourceMember> listMembers() {
         return clients.listMembers();
     }

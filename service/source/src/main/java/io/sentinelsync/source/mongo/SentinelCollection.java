@@ -27,6 +27,7 @@ final class SentinelCollection {
     static final BsonDocument MAJORITY_READ = RawBsonDocument.parse("{level: 'majority'}");
     private static final BsonDocument MAJORITY_WRITE = RawBsonDocument.parse("{w: 'majority'}");
     private static final BsonString NAME = new BsonString(SentinelStore.COLLECTION);
+    private static final BsonString MARKER_ID = new BsonString("marker");
 
     private static final List<String> OWNER_FIELDS = List.of(SentinelStore.VERSION_FIELD, SentinelStore.CLUSTER_FIELD);
 
@@ -40,8 +41,12 @@ final class SentinelCollection {
     }
 
     static @Nullable Bytes readSentinel(PinnedSession session) {
+        return findDocument(session, createIdQuery());
+    }
+
+    private static @Nullable Bytes findDocument(PinnedSession session, BsonDocument query) {
         BsonDocument find = new BsonDocument("find", NAME)
-                .append("filter", createIdQuery())
+                .append("filter", query)
                 .append("limit", new BsonInt32(1))
                 .append("singleBatch", BsonBoolean.TRUE)
                 .append("readConcern", MAJORITY_READ);
@@ -95,6 +100,25 @@ final class SentinelCollection {
             OWNER_FIELDS.forEach(name -> query.append(name, createEqualityCondition(observed.get(name))));
             return !modifySentinel(session, query, replacement).isEmpty();
         }
+    }
+
+    void writeMarker(long nonce) {
+        BsonDocument update = new BsonDocument("q", new BsonDocument("_id", MARKER_ID))
+                .append("u", createMarker(nonce))
+                .append("upsert", BsonBoolean.TRUE);
+        try (PinnedSession session = openSession()) {
+            runWrite(session, new BsonDocument("update", NAME).append("updates", new BsonArray(List.of(update))));
+        }
+    }
+
+    boolean hasMarker(long nonce) {
+        try (PinnedSession session = openSession()) {
+            return findDocument(session, createMarker(nonce)) != null;
+        }
+    }
+
+    private static BsonDocument createMarker(long nonce) {
+        return new BsonDocument("_id", MARKER_ID).append("nonce", new BsonInt64(nonce));
     }
 
     private boolean insertSentinel(PinnedSession session, BsonDocument document) {

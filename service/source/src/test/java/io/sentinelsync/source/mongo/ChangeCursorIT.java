@@ -54,12 +54,12 @@ class ChangeCursorIT extends MongoSourceFixture {
 
             assertThat(fetchEvents(cursor, 6))
                     .containsExactly(
-                            createChange("orders", "{_id: 1}"),
+                            createInsert("orders"),
                             createChange("orders", "{_id: 1, n: 1}"),
                             createChange("orders", "{_id: 1, n: 2}"),
                             createChange("orders", "{_id: 1.0}"),
                             createChange("orders", null),
-                            createChange("log.2_a", "{_id: 1}"));
+                            createInsert("log.2_a"));
         }
     }
 
@@ -105,7 +105,7 @@ class ChangeCursorIT extends MongoSourceFixture {
 
             assertThat(fetchEvents(cursor, 3))
                     .containsExactly(
-                            createChange("orders", "{_id: 1}"),
+                            createInsert("orders"),
                             createChange("orders", "{_id: 1, n: 1}"),
                             createChange("orders", isRejected ? "{_id: 1, n: 2}" : null));
         }
@@ -167,7 +167,7 @@ class ChangeCursorIT extends MongoSourceFixture {
                             "{cloneCollectionAsCapped: 'staging', toCollection: 'log.2_a', size: 4096}"));
             source.replaceSentinel(null, createSentinel(1, 1));
 
-            assertThat(fetchEvents(cursor, 1)).first().isEqualTo(createChange("log.2_a", "{_id: 1}"));
+            assertThat(fetchEvents(cursor, 1)).first().isEqualTo(createInsert("log.2_a"));
         }
     }
 
@@ -244,6 +244,11 @@ class ChangeCursorIT extends MongoSourceFixture {
                             }
                         },
                         Objects::nonNull);
+    }
+
+    private static DocumentChange createInsert(String collection) {
+        DocumentChange write = createChange(collection, "{_id: 1}");
+        return new DocumentChange(collection, write.key(), write.document(), true);
     }
 
     private static DocumentChange createChange(String collection, String json) {

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
@@ -18,12 +19,14 @@ import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.source.MongoServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.bson.Document;
+import org.bson.conversions.Bson;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,7 +87,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
     /** The first node is the preferred sentinel writer and the first reader. */
     @Test
     @Order(1)
-    void refusesOneNodeWithEmptyDatabaseOrCopy() throws IOException {
+    void refusesOneNodeWithEmptyDatabaseCopyOrMirror() throws IOException {
         NodeId node = listNodes().get(0);
         // The record replaces the node's first host name, so a later test must verify that name again.
         sources.restartNodes(List.of(node), server.getUri(), DATABASE);
@@ -112,6 +115,24 @@ class DatabaseIdentityIT extends FaultClusterFixture {
                 .hasMessageContaining("nodes=[node-2, node-3] are not configured");
         confirmEditOnEveryNode();
         assertThat(readSentinels(copy)).isEqualTo(copiedSentinels);
+
+        // The sentinel of a live mirror advances, for longer than the node needs to accept another route.
+        MongoCollection<Document> mirror = copy.getCollection("_sentinel_sync");
+        Bson sentinelId = Filters.eq("sentinel");
+        await().during(Duration.ofSeconds(5))
+                .atMost(TIMEOUT)
+                .failFast(() -> !cluster.getAdmin()
+                        .getStatus()
+                        .at("/nodes/0/state")
+                        .asText()
+                        .equals("refused"))
+                .until(() -> mirror.replaceOne(
+                                sentinelId,
+                                database.getCollection("_sentinel_sync")
+                                        .find(sentinelId)
+                                        .first())
+                        .wasAcknowledged());
+        confirmEditOnEveryNode();
         assertThat(countResnapshots()).isZero();
     }
 
