@@ -24,6 +24,9 @@ Only the last was built.
 The proof assumes that an image is either as of the write, or as of a moment in the fetch that returns it. That is how `updateLookup` works. A source that looked documents up
 earlier, in a background process that feeds its change log, would need the marker.
 
+The first version waited for a well-formed sentinel before every first fetch. `ResnapshotIT` then failed: while the repair of a deleted sentinel was blocked, a stream
+could not reach the event of the deletion, and stalled instead of re-snapshotting. A resumed cursor now fetches at once if the sentinel is missing or malformed.
+
 ## Costs
 
 A cursor that opens at the present waits for two bumps before its first fetch, and a resumed one for one bump unless it has a backlog. That time was not measured.

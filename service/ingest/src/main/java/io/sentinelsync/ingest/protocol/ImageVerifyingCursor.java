@@ -39,7 +39,7 @@ class ImageVerifyingCursor implements AsyncCursor {
     /** An upper bound on the counter of the next sentinel event. */
     private long nextCounter;
 
-    /** The counter of the last read of the sentinel, or 0. */
+    /** The lowest counter that a lookup can return since the last read of the sentinel, or 0. */
     private long readCounter;
 
     private long pollNanos = MIN_POLL_NANOS;
@@ -61,9 +61,12 @@ class ImageVerifyingCursor implements AsyncCursor {
             return cursor.fetchBatch(targetBytes).thenApply(this::verifyEvents);
         }
         return sentinel.readSentinel().thenCompose(parsed -> {
-            readCounter = parsed instanceof SentinelDocument document ? document.counter() : 0;
-            if (readCounter > 0) {
+            if (parsed instanceof SentinelDocument document) {
+                readCounter = document.counter();
                 nextCounter = Math.min(nextCounter, readCounter + 1);
+            } else {
+                // A lookup now returns this damage or a later epoch, so a resumed cursor can show the damage.
+                readCounter = nextCounter == Long.MAX_VALUE ? 0 : nextCounter + 1;
             }
             return nextCounter < readCounter ? fetchBatch(targetBytes) : requestBump();
         });
