@@ -29,12 +29,9 @@ class TruncationTest extends ScenarioTestBase {
         assertThat(source.scannedCollections.elementSet()).containsExactly(ORDERS);
     }
 
-    /** No probe succeeds, as none reaches the omitted document in time if the collection is large. */
+    /** The checker does not exempt the collection, so no checkpoint may show the omitted document. */
     @Test
-    void removesDocumentThatOutOmittedBeforeNextCheckpointWithoutProbe() {
-        source.beforeProbe = () -> {
-            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
-        };
+    void removesDocumentThatOutOmittedBeforeNextCheckpoint() {
         source.truncateCollection(ORDERS);
         IntStream.range(1, DOCUMENT_COUNT).forEach(id -> source.putDocument(ORDERS, id, FIRST_OWNER, false));
 
