@@ -64,3 +64,4 @@ A process had 20,000 file descriptors, so 400,000 clients needed 48 HAProxy proc
 
 HAProxy itself used 1.0 to 1.4 cores on each machine, and about half of each machine was idle. The likely cause is that the tunnel delayed new connections by more than the
 300 ms of `timeout connect`. The shipped timeouts were left alone, because longer ones add directly to the wait of a paused node's clients.
+[Later runs](probes-under-congestion.md) found the causes, also of the requests without an answer, and held the peak.

@@ -2,6 +2,7 @@
 
 The shipped `haproxy.cfg` had never run as shipped. The harness removed its TLS and added `check-ssl` itself, which the file lacked, so every real
 installation answered 503. With that corrected, `on-marked-down shutdown-sessions` had three more faults.
+The script has since [replaced HAProxy's checks with its own probes](probes-under-congestion.md).
 
 ## HAProxy
 
