@@ -200,11 +200,10 @@ public final class IngestService implements AutoCloseable {
     }
 
     private SpoolNode updateSpool(MetadataSnapshot metadata) {
-        Map<StreamId, StreamFilter> previous = streamFilters;
         Map<StreamId, StreamFilter> compiled = new TreeMap<>();
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
             for (StreamRules rules : stream.listRules()) {
-                Optional.ofNullable(previous.get(rules.id()))
+                Optional.ofNullable(streamFilters.get(rules.id()))
                         .or(() -> compileFilter(stream, rules))
                         .ifPresent(filter -> compiled.put(rules.id(), filter));
             }
@@ -224,7 +223,7 @@ public final class IngestService implements AutoCloseable {
                     new SplittableRandom(new SecureRandom().nextLong()));
             spoolMeters = new SpoolMeters(meters, current::getStatus);
             running = current;
-        } else if (!streamFilters.equals(previous)) {
+        } else {
             current.setStreamFilters(streamFilters);
         }
         return current;
@@ -366,8 +365,8 @@ public final class IngestService implements AutoCloseable {
         }
 
         @Override
-        public void requestBarrier(long nonce) {
-            sentinel.requestBarrier(SourceReader.READER_ID, nonce);
+        public void requestBump() {
+            sentinel.requestBarrier(SourceReader.READER_ID, 0);
         }
     }
 

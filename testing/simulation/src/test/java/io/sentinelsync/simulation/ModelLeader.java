@@ -154,6 +154,11 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
+    public void requestBump() {
+        requestBarrier(0);
+    }
+
+    @Override
     public void requestBarrier(long nonce) {
         simulation.sendStamp(new Stamp.Barrier(stream.id, nonce));
     }

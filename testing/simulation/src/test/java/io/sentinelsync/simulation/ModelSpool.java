@@ -188,8 +188,8 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     }
 
     @Override
-    public void requestBarrier(long nonce) {
-        simulation.sendStamp(new Stamp.Barrier(SourceReader.READER_ID, nonce));
+    public void requestBump() {
+        simulation.sendStamp(new Stamp.Barrier(SourceReader.READER_ID, 0));
     }
 
     @Override

@@ -15,8 +15,8 @@ public interface AsyncSource {
     /** A cursor of {@link SourceReader#READER_ID} continues after a discontinuity, whatever the state of the collections. */
     CompletableFuture<AsyncCursor> openCursor(StreamId owner, CollectionFilter filter, @Nullable ResumeToken token);
 
-    /** Requests a bump with a barrier that belongs to no stream. */
-    void requestBarrier(long nonce);
+    /** Requests a bump with a barrier that belongs to no stream. Requests merge, so they do not accumulate. */
+    void requestBump();
 
     CompletableFuture<ParsedSentinel> readSentinel();
 }

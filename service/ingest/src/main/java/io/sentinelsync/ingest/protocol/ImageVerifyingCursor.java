@@ -82,9 +82,9 @@ class ImageVerifyingCursor implements AsyncCursor {
         cursor.close();
     }
 
-    /** Completes with no events after a delay. Requests with one nonce merge, so they do not accumulate while no node can write. */
+    /** Completes with no events after a delay. */
     private CompletableFuture<List<ChangeEvent>> requestBump() {
-        sentinel.requestBarrier(0);
+        sentinel.requestBump();
         long delayNanos = pollNanos;
         pollNanos = Math.min(MAX_POLL_NANOS, 2 * pollNanos);
         return environment.createDelay(delayNanos).thenApply(unused -> List.of());

@@ -34,7 +34,6 @@ public final class SourceReader {
     private static final long FETCH_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
     private static final long BACKLOG_BYTES = 256 << 10;
-    private static final long BARRIER_RESEND_NANOS = MILLISECONDS.toNanos(250);
 
     /** Allows two read timeouts with their reopens, and leaves most of the source's retention to other cursors. */
     private static final long STUCK_TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -69,9 +68,6 @@ public final class SourceReader {
     /** When the reader needs a sentinel event at the latest, to keep its token within the source's retention. */
     @GuardedBy("this")
     private long sentinelDueNanos;
-
-    @GuardedBy("this")
-    private long nextBarrierNanos;
 
     /** Since when the reader has expected events and received no new ones. It is in the future on an idle source. */
     @GuardedBy("this")
@@ -125,7 +121,7 @@ public final class SourceReader {
         }
         supervisor.closeIfSilent(nowNanos - sentinelDueNanos, nowNanos);
         supervisor.openIfDue(nowNanos);
-        requestBarrierIfDue(nowNanos);
+        requestBumpIfDue(nowNanos);
     }
 
     synchronized boolean isRunning() {
@@ -315,15 +311,13 @@ public final class SourceReader {
     private void expectSentinel(long dueNanos) {
         long nowNanos = environment.getNanos();
         sentinelDueNanos = recorder != null && recorder.isRecording() ? dueNanos : nowNanos;
-        nextBarrierNanos = sentinelDueNanos;
-        requestBarrierIfDue(nowNanos);
+        requestBumpIfDue(nowNanos);
     }
 
     @GuardedBy("this")
-    private void requestBarrierIfDue(long nowNanos) {
-        if (supervisor.isOpen() && nowNanos - nextBarrierNanos >= 0) {
-            nextBarrierNanos = nowNanos + BARRIER_RESEND_NANOS;
-            source.requestBarrier(random.nextLong());
+    private void requestBumpIfDue(long nowNanos) {
+        if (supervisor.isOpen() && nowNanos - sentinelDueNanos >= 0) {
+            source.requestBump();
         }
     }
 
