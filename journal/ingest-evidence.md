@@ -39,8 +39,8 @@ It fails for a reopened cursor on a source whose tokens differ, where the stream
 | The pause of 5 ms between polls of a head | No gain: 4,773 calls with it and 4,823 without, at fewer than 50 bumps a second | None |
 
 `IngestLivenessTest` fails for 3 of 3 seeds when the first gap, the wait, the handover, the handling of read errors or the report of a full disk is disabled.
-The exclusion of a rejected spool from changeovers has no such proof: `triesOtherSpoolWhenNewLeaderFindsRedeliveredEvent` passes 20 seeds with and without it, now that only
-the spool which delivered the mismatch is rejected.
+The first test of the exclusion of a rejected spool from changeovers passed 20 seeds with and without it, because the other spool usually answered before the
+changeover. In `doesNotChangeOverToRejectedSpool` the other spool takes 450 ms for each read. Without the exclusion, 9 of 10 seeds do not catch up within 30 s.
 
 The wait has a cost. After a restore from backup, a cluster of three with one node down stalls until that node returns or an operator acts.
 
@@ -59,8 +59,70 @@ One stream gets 50 writes and checkpoint requests a second for 30 s, with five s
 | The timeout of a silent cursor doubles | Each new cursor takes 5 s for its first event | p99 9.5 s | No answer |
 | Retries back off to 250 ms | The source is down for 10 s | 113 attempts | 2,608 |
 
-Not measured: the reader's 2 ms between small fetches, which the model's round trip already exceeds and whose cost is the source's CPU; the 30 s for which a segment outlives
-its streams; the handover's timeout; and the periods of flushes, copies, heartbeats, probes and purges, which pace I/O and decide nothing.
+The next rows are counts for three spools in 60 s of the same load, as the mean of three seeds. A period cannot be absent, so "without" means a period of 1 ms.
+
+| Mechanism | Measure | With it | Without it |
+|---|---|---|---|
+| A segment is kept for 30 purges after it last grew | Bytes written | 759 KB | 940 KB, because the copy of the latest segment is deleted and starts again |
+| Flush every 100 ms | Writes; bytes written | 1,389; 759 KB | 7,300; 1,686 KB |
+| Copy every 100 ms | Requests for offers | 802 | 4,562 |
+| Heartbeat every 100 ms | Heartbeats | 3,600 | 359,994 |
+| Sync every second | Syncs | 183 | 1,387 |
+| Purge every second | Bytes written | 759 KB | 3,784 KB, because 30 purges then last 30 ms |
+| Read the sentinel every second | Reads | 119 | 9,663 |
+| A stopping node waits for a copy | The stream answers after its only spool has stopped | 3 of 3, after a wait of 2.2 s | 0 of 3 |
+| That wait ends after 10 s without progress | Time to stop while the peers' disks are full | 10.1 to 11.0 s | Not stopped after 300 s |
+
+These counts show that each period saves work. They do not show that its value is the best one.
+
+The remaining timers have no measurement of their own. Each bounds a wait or a loop that would otherwise have no end:
+
+| Timer | What it bounds |
+|---|---|
+| A spool holds a request for 250 ms, and checks its requests every 20 ms | A read of an idle spool, and a reply that waits for more events |
+| Calls time out after 0.5 and 3 s, and a peer counts for 1 s after its last heartbeat | A call to a paused node |
+| A reader whose memory is full tries again every 2 ms | A loop with nothing to do |
+| A misconfigured source is tried every 2 s | Failed logins: 0.5 a second for each cursor instead of 4 (calculated) |
+| A cursor that is not verified yet reads the sentinel every 2 to 250 ms | Its reads while no node can write the sentinel |
+| A segment ends after 60 s | The number of blocks that a search reads, and the age of events that cannot be purged |
+| The node compares its spool with the placement every second | The retry after a failure of the disk or of the metadata |
+
+The write rate in status is a moving average, on which no decision depends.
+
+## Deleted in 0.4.0
+
+| Mechanism | Why it was not needed |
+|---|---|
+| Separate periods for full blocks (50 ms), partial blocks (200 ms) and copies (200 ms) | One flush writes everything. The spool then needs no clock, and a failed write shows in the file's length |
+| 200 ms between the probes of a stream's own cursor | One probe is in flight, and a spool that cannot take over holds it for 250 ms |
+| 250 ms between a reader's repeated barriers | Requests with one nonce merge, so each heartbeat can repeat them |
+| A reader is unhealthy after 500 ms | Liveness and the lag describe the same wait |
+| The first 500 ms, in which silent peers counted as live | A peer starts with an assumed heartbeat, which expires like any other |
+
+## The 2 ms between a reader's small fetches
+
+The spacing showed no gain. It was measured at 3,000 writes/s on a loaded machine, alternately. Three nodes used 3.15 and 3.01 cores with it, and 2.99 and 2.89 without.
+The simulated source used 3.16 and 2.44, against 2.66 and 2.68. One cursor on MongoDB 7 made 273 to 438 fetches a second with it and 276 to 524 without, after a first
+interval with about 790. The server's CPU time for each write was 765 to 834 µs with it and 771 to 829 µs without. The majority commit point already groups the events.
+A source that commits much more often than every 2 ms could show a gain; the peak was not measured.
+
+The spacing is still in the code. Without it, seed 73 of `keepsPromisesWhileRulesChangeInPlace` with spools took 46.2 s to recover, above the limit of 45 s.
+The stream was within 0.3 s of the source at every sample, but its snapshot scanned only 33 documents in that time, for a reason that was not found. Over 599 seeds, the median
+was 4.3 s with and without the spacing, and the longest recoveries were 24.9 and 25.3 s with it and 32.6 and 46.2 s without. The deletion probably only changed the random draws.
+
+## Reproducing the re-snapshots of 0.2.0
+
+With documents of 2 KB, `lagging-readers.yaml` passed on 36bac1b: the pause made the readers jump, but the streams were only 7 s behind and read the gap from the source.
+The streams must also be held back by `ReaderPriority`, which happened only to a reply that counted as a backlog, from 1 MiB on. The workload now has documents of 8 KB at the
+same rates, and again 1.1 times the write rate on each connection. Its crews are a quarter of the size, so that the clients receive about as many bytes as before.
+
+| Build, one run each, cores not pinned | Readers' lag | Longest propagation | Re-snapshots |
+|---|---|---|---|
+| 36bac1b | 6.6 s | 25.9 s | All three streams, 9 s after the pause |
+| c0bc2ce | 6.6 s | 7.1 s | None |
+| With the simplified reader and files | 6.7 s | 7.6 s | None |
+
+The machine was loaded, so all three runs exceeded the limit of 20 ms for the source's write p99, and the last two are rated `invalid`. They met every other criterion.
 
 ## Tests that depended on their seed
 
