@@ -6,8 +6,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a node that has lost its cluster sends its clients away. The node cannot tell its own partition from an
- * outage or an overload of all nodes, in which its clients would have nowhere to go. A load balancer can, and reports the
- * number of ready nodes with each check. Time is counted in ticks of 100 ms. Thread-safe.
+ * outage or an overload of all nodes, in which its clients would have nowhere to go. A load balancer can tell them
+ * apart, so it reports the number of ready nodes with each health check. Time is counted in ticks of 100 ms.
+ * Thread-safe.
  */
 final class EvictionPolicy {
     /** Two checks of the load balancer, after which its count excludes the nodes that lost the cluster at the same time. */

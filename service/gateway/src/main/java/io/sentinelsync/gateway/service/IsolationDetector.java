@@ -6,10 +6,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether this node has lost its cluster. Missing heartbeats only raise a suspicion. It counts once a
- * linearizable metadata read has not succeeded for a second, which covers a metadata election, or for half of that if no
- * other node answers, because a node that cannot read cannot admit tablets either.
- * Time is counted in ticks, so that a pause of the process is not taken for an outage. Not thread-safe.
+ * Decides whether this node has lost its cluster. Missing heartbeats only raise a suspicion. The node counts as
+ * isolated once no linearizable metadata read has succeeded for a second, which is longer than a metadata election. If
+ * no other node answers at all, half a second suffices. A node that cannot read the metadata cannot admit clients
+ * either. Time is counted in ticks, so that a pause of the process is not taken for an outage. Not thread-safe.
  */
 final class IsolationDetector {
     enum Suspicion {

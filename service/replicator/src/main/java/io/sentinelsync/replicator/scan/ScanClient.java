@@ -28,8 +28,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One leader's calls to the workers. Every leader maps a channel to the same worker, which is how streams come to share reads.
- * Any worker gives a right answer, so a disagreement about the workers only costs a second read. Thread-safe.
+ * One leader's calls to the workers. Every leader maps a channel to the same worker, so that their streams share reads.
+ * Any worker returns a correct chunk, so if leaders disagree about the live workers, the only cost is a second read.
+ * Thread-safe.
  */
 public final class ScanClient {
     private static final Backoff TIMEOUT_BACKOFF =

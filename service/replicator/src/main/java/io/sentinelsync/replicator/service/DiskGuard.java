@@ -13,9 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a leader must stop reading the source for lack of disk space. It stops before a majority of the members
- * refuses entries, so the log can still elect leaders and verify its head, and clients still get the last checkpoint.
- * Confined to the stream's executor.
+ * Decides when a leader must stop reading the source for lack of disk space. The leader stops before a majority of the
+ * members begins to refuse entries, so the log can still elect leaders and verify its head, and clients still get the
+ * last checkpoint. Confined to the stream's executor.
  */
 final class DiskGuard {
     private final ClusterClient cluster;

@@ -20,11 +20,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Gives every re-snapshot its events in the history (I10). A leader records an event after its entry commits, so the
- * event is lost if the next leader commits that entry or the node stops in between.
+ * Makes sure that the event history records every re-snapshot (I10). A leader records an event after its entry commits,
+ * so the event is lost if the next leader commits that entry or the node stops in between.
  *
  * <p>The history evicts events, so it cannot show that one is missing. Each leader therefore stores how far the history
- * covers the stream, and the next leader records the rest. An event is recorded twice if a leader stops between the two.
+ * covers the stream, and the next leader records the rest. An event is recorded twice if a leader stops after it has
+ * recorded the event and before it has stored that progress.
  */
 final class SnapshotEventAuditor {
     /** The history has had the start of {@code resnapshotCount} re-snapshots and, if {@code completed}, the end of the last. */

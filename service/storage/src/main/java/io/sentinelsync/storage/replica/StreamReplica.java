@@ -27,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's copy of one stream, with one thread that applies the feed and makes every decision. A store that is
- * damaged, has diverged or is behind the purged log is deleted, and then rebuilt like one on an empty disk: from the log
- * if its start is retained, otherwise from peers.
+ * This node's copy of one stream, with one thread that applies the feed and makes every decision. If the store is
+ * damaged, has diverged from the log or needs entries that were purged, the replica deletes it. It then rebuilds the
+ * store as it would on an empty disk: from the log if its start is retained, otherwise from peers.
  */
 public final class StreamReplica {
     private static final Logger LOG = LoggerFactory.getLogger(StreamReplica.class);
