@@ -88,13 +88,13 @@
   <build>
     <plugins>
       <plugin>
-        <!-- The whole-cluster fault tests use ModelTablet. -->
+        <!-- The whole-cluster fault tests use ModelSyncClient. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
             <goals><goal>test-jar</goal></goals>
             <configuration>
-              <includes><include>**/ModelTablet*</include></includes>
+              <includes><include>**/ModelSyncClient*</include></includes>
             </configuration>
           </execution>
         </executions>

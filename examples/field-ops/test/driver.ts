@@ -1,4 +1,4 @@
-// The tablet of the Java class SdkTablet: reads one JSON command per line, and answers each with one JSON line.
+// The tablet of the Java class SdkClient: reads one JSON command per line, and answers each with one JSON line.
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import { LogLevels, type PowerSyncBackendConnector, type SyncOptions } from "@powersync/node";

@@ -4,7 +4,7 @@ package io.sentinelsync.core;
 public final class Buckets {
     public static final int PARTITION_COUNT = 256;
 
-    /** Starts the name of an internal bucket that holds the rows of a parameter lookup. Tablets never receive one. */
+    /** Starts the name of an internal bucket that holds the rows of a parameter lookup. Clients never receive one. */
     public static final String LOOKUP_PREFIX = "~";
 
     private Buckets() {}

@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Identifies one version of one rule set. IDs are random because they prefix bucket names: a cluster that is rebuilt
- * from nothing must not reuse a name for which tablets hold another history.
+ * from nothing must not reuse a name for which clients hold another history.
  */
 public record StreamId(long value) implements Comparable<StreamId> {
     public static StreamId generate(RandomGenerator random) {

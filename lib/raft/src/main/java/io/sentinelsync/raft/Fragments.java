@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores an entry as consecutive Ratis records; its index is that of the last. The low byte of a record's call ID is the
- * entry's fragment count in the last record, and 0 in earlier fragments and in barriers, which are never applied.
+ * entry's fragment count in the last record, and 0 in earlier fragments and in no-op entries, which are never applied.
  */
 final class Fragments {
     /** Keeps requests below 1 MiB, above which Netty allocates and zeroes a direct buffer for each. */

@@ -12,7 +12,7 @@ final class GroupContext {
     private final LogStateMachine stateMachine;
     private final RecoveryEvidence evidence;
     private final AtomicBoolean stopped = new AtomicBoolean();
-    private volatile EntryId voteFloor = EntryId.NONE;
+    private volatile EntryId minElectableEntry = EntryId.NONE;
     private volatile boolean unverified;
 
     GroupContext(HostContext host, long groupId, LogDirectory directory, LogStateMachine stateMachine) {
@@ -40,12 +40,12 @@ final class GroupContext {
     }
 
     /** Returns the entry that a candidate's log, the local one included, must reach to get this member's vote (I9). */
-    EntryId getVoteFloor() {
-        return voteFloor;
+    EntryId getMinElectableEntry() {
+        return minElectableEntry;
     }
 
-    void setVoteFloor(EntryId voteFloor) {
-        this.voteFloor = voteFloor;
+    void setMinElectableEntry(EntryId minElectableEntry) {
+        this.minElectableEntry = minElectableEntry;
     }
 
     RecoveryEvidence getEvidence() {

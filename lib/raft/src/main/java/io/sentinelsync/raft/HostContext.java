@@ -20,17 +20,17 @@ import java.util.function.LongUnaryOperator;
 record HostContext(
         Member self,
         Rpc rpc,
-        ClusterAdvisor advisor,
+        ClusterStateProvider stateProvider,
         Consumer<Throwable> onFatalError,
         Executor pool,
         RateLimiter snapshotLimiter,
         LongSupplier segmentBytes,
-        List<LongUnaryOperator> witnesses,
+        List<LongUnaryOperator> seenIndexSources,
         AtomicBoolean acceptsLeadership) {
 
     long getSeenIndex(long groupId) {
-        return witnesses.stream()
-                .mapToLong(witness -> witness.applyAsLong(groupId))
+        return seenIndexSources.stream()
+                .mapToLong(source -> source.applyAsLong(groupId))
                 .max()
                 .orElse(0);
     }

@@ -24,7 +24,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
 
 /**
- * Passes other members' messages to Ratis and enforces the vote floor. Calls must be serialized: Ratis appends outside
+ * Passes other members' messages to Ratis and enforces the minimum electable entry. Calls must be serialized: Ratis appends outside
  * its server lock, so a concurrent vote could be decided on a log that lacks entries about to be acknowledged.
  */
 final class InboundHandler {
@@ -42,19 +42,19 @@ final class InboundHandler {
         this.transport = transport;
     }
 
-    /** Returns whether {@code request} changes the term, the role or the lineage, which waits for the disk. */
+    /** Returns whether {@code request} changes the term, the role or the history ID, which waits for the disk. */
     boolean mayBlock(RaftProtocol.AppendRequest request) {
         DivisionInfo info = division.getInfo();
         return !info.isFollower()
                 || info.getLeaderId() == null
                 || info.getCurrentTerm() != request.body().getLeaderTerm()
-                || request.header().lineage()
-                        != member.getGroup().getDirectory().getManifest().lineage();
+                || request.header().historyId()
+                        != member.getGroup().getDirectory().getManifest().historyId();
     }
 
     /**
      * Returns whether {@code request} has data, or would make the leader send the data that this member lacks. Other
-     * requests let a member with a full disk keep its leader, and let that leader commit barriers. Thread-safe.
+     * requests let a member with a full disk keep its leader, and let that leader commit no-op entries. Thread-safe.
      */
     boolean needsDiskSpace(RaftProtocol.AppendRequest request) {
         return request.durable()
@@ -101,8 +101,9 @@ final class InboundHandler {
     CompletableFuture<RaftProtocol.AppendReply> handleAppend(RaftProtocol.AppendRequest request) throws IOException {
         GroupContext group = member.getGroup();
         if (request.body().getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
-            if (request.header().lineage() != group.getDirectory().getManifest().lineage()) {
-                group.getDirectory().writeLineage(request.header().lineage());
+            if (request.header().historyId()
+                    != group.getDirectory().getManifest().historyId()) {
+                group.getDirectory().writeHistoryId(request.header().historyId());
             }
             if (division.getInfo().isCandidate()) {
                 transport.cancelCalls();
@@ -127,7 +128,7 @@ final class InboundHandler {
             return new RaftProtocol.AppendReply(
                     canLead(),
                     member.getHost()
-                            .advisor()
+                            .stateProvider()
                             .isReachable(request.header().sender().id()),
                     body);
         });
@@ -136,11 +137,11 @@ final class InboundHandler {
     RaftProtocol.VoteReply handleVote(RequestVoteRequestProto request) throws IOException {
         GroupContext group = member.getGroup();
         var candidateEntry = EntryId.of(TermIndex.valueOf(request.getCandidateLastEntry()));
-        if (candidateEntry.precedes(group.getVoteFloor())) {
+        if (candidateEntry.precedes(group.getMinElectableEntry())) {
             throw new ServiceException(
                     RaftError.LOG_RECOVERING,
-                    "The candidate's log ends at %s, before voteFloor=%s."
-                            .formatted(candidateEntry, group.getVoteFloor()));
+                    "The candidate's log ends at %s, before minElectableEntry=%s."
+                            .formatted(candidateEntry, group.getMinElectableEntry()));
         }
         if (!request.getPreVote()
                 && request.getCandidateTerm() > division.getInfo().getCurrentTerm()) {
@@ -150,7 +151,8 @@ final class InboundHandler {
                 && !division.getRaftConf().getCurrentPeers().isEmpty()) {
             activateVoter();
         }
-        // Ratis would ignore the vote of an empty member, which the floor makes safe, and would close a removed one.
+        // Ratis would ignore the vote of an empty member, which the minimum electable entry makes safe, and would close
+        // a removed one.
         RequestVoteReplyProto reply = division.getRaftServer().requestVote(request).toBuilder()
                 .clearLastEntry()
                 .clearShouldShutdown()

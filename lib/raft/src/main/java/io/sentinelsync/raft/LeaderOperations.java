@@ -32,7 +32,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 
-/** Submits entries, barriers, membership changes and transfers to the local Ratis leader. Thread-safe. */
+/** Submits entries, no-op entries, membership changes and transfers to the local Ratis leader. Thread-safe. */
 final class LeaderOperations {
     private static final long TRANSFER_TIMEOUT_MILLIS = FailureTimeouts.scaleCount(600);
 
@@ -43,7 +43,7 @@ final class LeaderOperations {
     private final AtomicLong pendingBytes = new AtomicLong();
     private final AtomicInteger pendingCount = new AtomicInteger();
     private final AtomicBoolean transferring = new AtomicBoolean();
-    private final CoalescedRead<Long> barriers = new CoalescedRead<>(this::appendBarrier);
+    private final CoalescedRead<Long> noOps = new CoalescedRead<>(this::appendNoOp);
 
     /** Serial, because a deposed leader fails all its pending entries at once, which must not take a thread each. */
     private final InlineSerialExecutor failureExecutor;
@@ -96,8 +96,8 @@ final class LeaderOperations {
     }
 
     /** Commits a record, because Ratis's own linearizable read can skip the quorum check on a deposed leader. */
-    CompletableFuture<Long> commitBarrier() {
-        return barriers.readValue();
+    CompletableFuture<Long> commitNoOp() {
+        return noOps.readValue();
     }
 
     CompletableFuture<Void> setMembers(List<Member> target) {
@@ -178,7 +178,7 @@ final class LeaderOperations {
                 () -> checkReply(division.getRaftServer().transferLeadership(createTransferRequest(null))));
     }
 
-    private CompletableFuture<Long> appendBarrier() {
+    private CompletableFuture<Long> appendNoOp() {
         if (!member.getAdapter().isLeading()) {
             return failedFuture(createNotLeaderError(null));
         }

@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.io.MoreFiles;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
@@ -36,7 +37,11 @@ final class LogDirectory {
      * @param snapshotEntry the last entry of the installed snapshot, which the log continues
      * @param snapshotStateIndex the state machine's durable index after that snapshot
      */
-    record Manifest(long lineage, EntryId catchUpTarget, EntryId snapshotEntry, long snapshotStateIndex) {
+    record Manifest(
+            @JsonProperty("lineage") long historyId,
+            EntryId catchUpTarget,
+            EntryId snapshotEntry,
+            long snapshotStateIndex) {
         static final Manifest EMPTY = new Manifest(0, EntryId.NONE, EntryId.NONE, 0);
     }
 
@@ -96,9 +101,9 @@ final class LogDirectory {
         manifest = newManifest;
     }
 
-    void writeLineage(long lineage) throws IOException {
+    void writeHistoryId(long historyId) throws IOException {
         writeManifest(new Manifest(
-                lineage, manifest.catchUpTarget(), manifest.snapshotEntry(), manifest.snapshotStateIndex()));
+                historyId, manifest.catchUpTarget(), manifest.snapshotEntry(), manifest.snapshotStateIndex()));
     }
 
     long readTerm() throws IOException {

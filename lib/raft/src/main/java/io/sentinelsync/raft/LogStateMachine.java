@@ -31,10 +31,10 @@ public interface LogStateMachine {
      * index of the last entry in it. Called only when another member needs it. It delays {@link #apply}, so prefer hard
      * links. Subdirectories are allowed.
      */
-    long writeSnapshot(Path directory) throws IOException;
+    long writeRaftSnapshot(Path directory) throws IOException;
 
     /** Durably replaces the state with the files in {@code directory}, which it may move. */
-    void installSnapshot(Path directory) throws IOException;
+    void installRaftSnapshot(Path directory) throws IOException;
 
     /** Durably drops all state. Called at open when the state does not match the local log. */
     void reset() throws IOException;

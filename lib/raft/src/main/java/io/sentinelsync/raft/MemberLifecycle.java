@@ -50,15 +50,15 @@ final class MemberLifecycle {
         return summary;
     }
 
-    /** Returns the lineage, or 0 while the member may still adopt that of a leader. */
-    long getFixedLineage() {
+    /** Returns the history ID, or 0 while the member may still adopt that of a leader. */
+    long getFixedHistoryId() {
         RatisMember running = member;
         boolean fixed = summary.hasData()
                 || (running != null && running.getDivision().getRaftLog().getLastCommittedIndex() >= 0);
-        return fixed ? directory.getManifest().lineage() : 0;
+        return fixed ? directory.getManifest().historyId() : 0;
     }
 
-    MemberReport createReport(boolean barrierCommitted) {
+    MemberReport createReport(boolean noOpCommitted) {
         RatisMember running = member;
         LogInspector.Summary disk = summary;
         if (running == null) {
@@ -69,7 +69,7 @@ final class MemberLifecycle {
                     false,
                     isIntact(disk.lastEntry()),
                     founding,
-                    getFixedLineage(),
+                    getFixedHistoryId(),
                     disk.term(),
                     disk.lastEntry(),
                     disk.appliedEntry().index(),
@@ -82,13 +82,13 @@ final class MemberLifecycle {
                 running.isCaughtUp(),
                 running.isCaughtUp() || isIntact(running.getLastEntry()),
                 founding,
-                getFixedLineage(),
+                getFixedHistoryId(),
                 division.getInfo().getCurrentTerm(),
                 running.getLastEntry(),
                 division.getRaftLog().getLastCommittedIndex(),
                 RatisPeers.toMembers(division.getRaftConf().getAllPeers()),
-                barrierCommitted);
-        if (running.isElectedBelowFloor()) {
+                noOpCommitted);
+        if (running.isElectedWithShortLog()) {
             throw new ServiceException(RaftError.LOG_RECOVERING, "The log of %s is being discarded.".formatted(group));
         }
         return report;
@@ -103,13 +103,13 @@ final class MemberLifecycle {
                 : 0;
         if (summary.isEmpty()) {
             directory.discardLog();
-            long lineage = best.lineage() != 0
-                    ? best.lineage()
+            long historyId = best.historyId() != 0
+                    ? best.historyId()
                     : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-            directory.writeManifest(new LogDirectory.Manifest(lineage, best.lastEntry(), EntryId.NONE, 0));
+            directory.writeManifest(new LogDirectory.Manifest(historyId, best.lastEntry(), EntryId.NONE, 0));
         }
         directory.writeTerm(decision.term() + termGap, self.id());
-        group.setVoteFloor(best.lastEntry());
+        group.setMinElectableEntry(best.lastEntry());
         group.setUnverified(unverified);
         boolean isFounding = decision.verdict() == RestartRule.Verdict.FOUND;
         boolean votesWhileEmpty = summary.isEmpty()
@@ -128,15 +128,15 @@ final class MemberLifecycle {
     }
 
     /** A crash before the manifest is written leaves an empty member. */
-    void installSnapshot(RaftProtocol.InstallRequest request, Path files) throws IOException {
+    void installRaftSnapshot(RaftProtocol.InstallRequest request, Path files) throws IOException {
         stopServer();
         directory.discardLog();
-        group.getStateMachine().installSnapshot(files);
+        group.getStateMachine().installRaftSnapshot(files);
         stateIndex = group.getStateMachine().getDurableIndex();
         directory.writeTerm(request.leaderTerm(), self.id());
         directory.writeConfiguration(request.configuration());
         directory.writeManifest(new LogDirectory.Manifest(
-                request.header().lineage(), group.getVoteFloor(), request.lastEntry(), stateIndex));
+                request.header().historyId(), group.getMinElectableEntry(), request.lastEntry(), stateIndex));
         restartServer();
     }
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sentinelsync.core.NodeId;
 import java.util.List;
 
@@ -9,18 +10,18 @@ import java.util.List;
  * @param recovered it has passed the restart rule in this process and caught up, so its disk is not old
  * @param intact its log is not empty and, if it once started empty, it has caught up since
  * @param founding it may found the group
- * @param lineage the random number of the group's founding; 0 while the log has no committed entry
+ * @param historyId the random number of the group's founding; 0 while the log has no committed entry
  * @param voters the latest configuration, both halves of a joint one included
- * @param barrierCommitted it leads, and committed an entry that it appended after the request arrived
+ * @param noOpCommitted it leads, and committed an entry that it appended after the request arrived
  */
 record MemberReport(
         NodeId id,
         boolean recovered,
         boolean intact,
         boolean founding,
-        long lineage,
+        @JsonProperty("lineage") long historyId,
         long term,
         EntryId lastEntry,
         long commitIndex,
         List<Member> voters,
-        boolean barrierCommitted) {}
+        @JsonProperty("barrierCommitted") boolean noOpCommitted) {}

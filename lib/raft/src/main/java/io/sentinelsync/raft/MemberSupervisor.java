@@ -59,7 +59,8 @@ final class MemberSupervisor {
         // it.
         boolean mayStartAlone =
                 contacts.size() == 1 || (founding && lifecycle.getSummary().isEmpty());
-        boolean awaitsContact = mayStartAlone && !group.getHost().advisor().isNewGroup(group.getGroupId());
+        boolean awaitsContact =
+                mayStartAlone && !group.getHost().stateProvider().isNewGroup(group.getGroupId());
         recoveryStartNanos = System.nanoTime() + (awaitsContact ? CONTACT_WAIT_NANOS : 0);
     }
 
@@ -85,7 +86,7 @@ final class MemberSupervisor {
                         group::reportFatalError);
                 return;
             }
-            if (member.isElectedBelowFloor()) {
+            if (member.isElectedWithShortLog()) {
                 runInBackground(
                         () -> executor.runLifecycleStep(() -> discardDivergedLog(member))
                                 .join(),
@@ -100,7 +101,7 @@ final class MemberSupervisor {
                 nextPurgeNanos = System.nanoTime() + PURGE_INTERVAL_NANOS;
                 runInBackground(() -> maintenance.purgeLog(member), member::reportFailure);
             } else if (info.getLeaderId() == null && !member.isCaughtUp()) {
-                runInBackground(this::reviseVoteFloor, member::reportFailure);
+                runInBackground(this::reviseMinElectableEntry, member::reportFailure);
             }
         } catch (RuntimeException e) {
             member.reportFailure(e);
@@ -143,13 +144,13 @@ final class MemberSupervisor {
         }
     }
 
-    /** Lowers a floor that only a member that has since failed could have reached. */
-    private void reviseVoteFloor() {
+    /** Lowers a minimum electable entry that only a member that has since failed could have reached. */
+    private void reviseMinElectableEntry() {
         RestartRule.Decision decision = probe.compareLogs(false);
-        if (decision.allowsStart() && decision.best().lastEntry().precedes(group.getVoteFloor())) {
+        if (decision.allowsStart() && decision.best().lastEntry().precedes(group.getMinElectableEntry())) {
             group.setUnverified(true);
-            group.getEvidence().recordLoweredFloor(group.getVoteFloor(), decision.best());
-            group.setVoteFloor(decision.best().lastEntry());
+            group.getEvidence().recordLoweredMinEntry(group.getMinElectableEntry(), decision.best());
+            group.setMinElectableEntry(decision.best().lastEntry());
         }
     }
 

@@ -18,7 +18,7 @@ final class MessageDispatcher {
     private final MemberLifecycle lifecycle;
     private final MemberExecutor executor;
     private final MemberSupervisor supervisor;
-    private final SnapshotReceiver receiver;
+    private final RaftSnapshotReceiver receiver;
 
     /** Separate from {@code executor}, so that heartbeats do not wait while a snapshot is written. */
     private final MemberExecutor chunkExecutor;
@@ -29,7 +29,7 @@ final class MessageDispatcher {
         this.lifecycle = lifecycle;
         this.executor = executor;
         this.supervisor = supervisor;
-        receiver = new SnapshotReceiver(group.getDirectory());
+        receiver = new RaftSnapshotReceiver(group.getDirectory());
         chunkExecutor = new MemberExecutor(group, lifecycle);
     }
 
@@ -78,7 +78,7 @@ final class MessageDispatcher {
         admitMessage(request.header());
         return runSnapshotStep(() -> receiver.finishTransfer(
                 request,
-                files -> executor.runLifecycleStep(() -> installSnapshot(request, files))
+                files -> executor.runLifecycleStep(() -> installRaftSnapshot(request, files))
                         .join()));
     }
 
@@ -94,23 +94,24 @@ final class MessageDispatcher {
         });
     }
 
-    private void installSnapshot(RaftProtocol.InstallRequest request, Path files) throws IOException {
+    private void installRaftSnapshot(RaftProtocol.InstallRequest request, Path files) throws IOException {
         RatisMember member = lifecycle.getMember();
         // A log that reaches the snapshot's last entry may hold acknowledged entries after it, so it must stay.
         if (member != null
                 && member.isRunning()
                 && request.leaderTerm() == member.getDivision().getInfo().getCurrentTerm()
                 && member.getLastEntry().precedes(request.lastEntry())) {
-            lifecycle.installSnapshot(request, files);
+            lifecycle.installRaftSnapshot(request, files);
         }
     }
 
     private RatisMember admitMessage(RaftProtocol.Header header) {
-        long lineage = lifecycle.getFixedLineage();
-        if (!header.receiver().equals(group.getHost().self().id()) || (lineage != 0 && lineage != header.lineage())) {
+        long historyId = lifecycle.getFixedHistoryId();
+        if (!header.receiver().equals(group.getHost().self().id())
+                || (historyId != 0 && historyId != header.historyId())) {
             throw new ServiceException(
                     RaftError.LOG_LINEAGE_MISMATCH,
-                    "The message %s is not for %s with lineage=%d.".formatted(header, group, lineage));
+                    "The message %s is not for %s with historyId=%d.".formatted(header, group, historyId));
         }
         supervisor.recordContact(header.sender());
         return executor.getRunningMember();

@@ -397,7 +397,7 @@ final class PipelinedAppender extends LogAppenderBase {
         mode = Mode.SNAPSHOTTING;
         long startNanos = System.nanoTime();
         member.getHost().pool().execute(() -> {
-            new SnapshotSender(member, this, term).sendSnapshot();
+            new RaftSnapshotSender(member, this, term).sendSnapshot();
             long nowNanos = System.nanoTime();
             purgeHoldEndNanos = nowNanos + Math.max(MIN_CATCH_UP_NANOS, nowNanos - startNanos);
             executor.execute(false, () -> {

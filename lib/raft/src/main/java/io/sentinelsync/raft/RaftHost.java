@@ -17,12 +17,16 @@ public interface RaftHost extends AutoCloseable {
      * machine fails, and must stop the node without blocking.
      */
     static RaftHost start(NodeId nodeId, Path directory, Rpc rpc, Consumer<Throwable> onFatalError) {
-        return start(nodeId, directory, rpc, ClusterAdvisor.NONE, onFatalError);
+        return start(nodeId, directory, rpc, ClusterStateProvider.NONE, onFatalError);
     }
 
     static RaftHost start(
-            NodeId nodeId, Path directory, Rpc rpc, ClusterAdvisor advisor, Consumer<Throwable> onFatalError) {
-        return new RatisHost(nodeId, directory, rpc, advisor, onFatalError);
+            NodeId nodeId,
+            Path directory,
+            Rpc rpc,
+            ClusterStateProvider stateProvider,
+            Consumer<Throwable> onFatalError) {
+        return new RatisHost(nodeId, directory, rpc, stateProvider, onFatalError);
     }
 
     /**
@@ -47,7 +51,7 @@ public interface RaftHost extends AutoCloseable {
      * Registers a non-blocking function from a group ID to the highest committed index that this node has seen outside
      * Raft, or 0. A bare majority does not resume while a reachable node has seen more than its logs hold.
      */
-    void addWitness(LongUnaryOperator seenIndexByGroup);
+    void addSeenIndexSource(LongUnaryOperator seenIndexByGroup);
 
     /** Returns the longest time for which a log has had an entry unsynced, as seen by earlier calls. Call it from one thread. */
     long sampleSyncDelayNanos();

@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
@@ -8,8 +9,8 @@ import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -29,10 +30,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages between the members of a group. Ratis's own messages travel as protocol buffers inside them. */
 final class RaftProtocol {
-    record Header(long groupId, long lineage, Member sender, NodeId receiver) {
+    record Header(long groupId, @JsonProperty("lineage") long historyId, Member sender, NodeId receiver) {
         BinaryWriter writeTo(BinaryWriter writer) {
             return writer.writeLong(groupId)
-                    .writeLong(lineage)
+                    .writeLong(historyId)
                     .writeString(sender.id().value())
                     .writeString(sender.address().host())
                     .writeVarLong(sender.address().port())
@@ -117,7 +118,10 @@ final class RaftProtocol {
         }
     }
 
-    record ProbeRequest(long groupId, Member sender, boolean requestBarrier) {}
+    record ProbeRequest(
+            long groupId,
+            Member sender,
+            @JsonProperty("requestBarrier") boolean requestNoOp) {}
 
     /** {@code report} and {@code termGaps} are null if the log is not open. Feature level 1 has no {@code termGaps}. */
     record ProbeReply(
@@ -172,39 +176,41 @@ final class RaftProtocol {
     }
 
     /** Heartbeats, small entries and large entries use separate connections, so that none waits behind the next. */
-    static final RpcMethod<AppendRequest, AppendReply> HEARTBEAT = createAppendMethod("raft.heartbeat", Lane.CONTROL);
+    static final RpcMethod<AppendRequest, AppendReply> HEARTBEAT =
+            createAppendMethod("raft.heartbeat", TrafficClass.CONTROL);
 
-    static final RpcMethod<AppendRequest, AppendReply> APPEND = createAppendMethod("raft.append", Lane.RAFT);
-    static final RpcMethod<AppendRequest, AppendReply> APPEND_BULK = createAppendMethod("raft.appendBulk", Lane.BULK);
+    static final RpcMethod<AppendRequest, AppendReply> APPEND = createAppendMethod("raft.append", TrafficClass.RAFT);
+    static final RpcMethod<AppendRequest, AppendReply> APPEND_BULK =
+            createAppendMethod("raft.appendBulk", TrafficClass.BULK);
     static final RpcMethod<VoteRequest, VoteReply> VOTE = new RpcMethod<>(
             "raft.vote",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             new Codec<>(VoteRequest::writeTo, VoteRequest::readFrom),
             new Codec<>(VoteReply::writeTo, VoteReply::readFrom));
     static final RpcMethod<ElectionRequest, StartLeaderElectionReplyProto> START_ELECTION = new RpcMethod<>(
             "raft.startElection",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             new Codec<>(ElectionRequest::writeTo, ElectionRequest::readFrom),
             new Codec<>(RaftProtocol::writeProto, reader -> readProto(StartLeaderElectionReplyProto.parser(), reader)));
     static final RpcMethod<ProbeRequest, ProbeReply> PROBE = new RpcMethod<>(
-            "raft.probe", Lane.CONTROL, Codec.ofJson(ProbeRequest.class), Codec.ofJson(ProbeReply.class));
+            "raft.probe", TrafficClass.CONTROL, Codec.ofJson(ProbeRequest.class), Codec.ofJson(ProbeReply.class));
     static final RpcMethod<SnapshotChunk, Boolean> WRITE_CHUNK = new RpcMethod<>(
             "raft.writeChunk",
-            Lane.BULK,
+            TrafficClass.BULK,
             new Codec<>(SnapshotChunk::writeTo, SnapshotChunk::readFrom),
             RpcMethod.ACKNOWLEDGEMENT);
     static final RpcMethod<InstallRequest, Boolean> INSTALL_SNAPSHOT = new RpcMethod<>(
             "raft.installSnapshot",
-            Lane.BULK,
+            TrafficClass.BULK,
             new Codec<>(InstallRequest::writeTo, InstallRequest::readFrom),
             RpcMethod.ACKNOWLEDGEMENT);
 
     private RaftProtocol() {}
 
-    private static RpcMethod<AppendRequest, AppendReply> createAppendMethod(String name, Lane lane) {
+    private static RpcMethod<AppendRequest, AppendReply> createAppendMethod(String name, TrafficClass trafficClass) {
         return new RpcMethod<>(
                 name,
-                lane,
+                trafficClass,
                 new Codec<>(AppendRequest::writeTo, AppendRequest::readFrom),
                 new Codec<>(AppendReply::writeTo, AppendReply::readFrom));
     }

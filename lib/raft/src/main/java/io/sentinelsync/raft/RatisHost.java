@@ -58,12 +58,17 @@ final class RatisHost implements RaftHost {
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("raft-timer"));
 
-    RatisHost(NodeId nodeId, Path directory, Rpc rpc, ClusterAdvisor advisor, Consumer<Throwable> onFatalError) {
+    RatisHost(
+            NodeId nodeId,
+            Path directory,
+            Rpc rpc,
+            ClusterStateProvider stateProvider,
+            Consumer<Throwable> onFatalError) {
         this.directory = directory;
         context = new HostContext(
                 new Member(nodeId, rpc.getAddress()),
                 rpc,
-                advisor,
+                stateProvider,
                 onFatalError,
                 createPool(MAX_THREAD_COUNT),
                 RateLimiter.create(SNAPSHOT_BYTES_PER_SECOND),
@@ -164,8 +169,8 @@ final class RatisHost implements RaftHost {
     }
 
     @Override
-    public void addWitness(LongUnaryOperator seenIndexByGroup) {
-        context.witnesses().add(seenIndexByGroup);
+    public void addSeenIndexSource(LongUnaryOperator seenIndexByGroup) {
+        context.seenIndexSources().add(seenIndexByGroup);
     }
 
     @Override

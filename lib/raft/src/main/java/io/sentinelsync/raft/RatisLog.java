@@ -39,8 +39,8 @@ final class RatisLog implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<Long> commitBarrier() {
-        return callLeader(LeaderOperations::commitBarrier);
+    public CompletableFuture<Long> commitNoOp() {
+        return callLeader(LeaderOperations::commitNoOp);
     }
 
     @Override
@@ -190,12 +190,12 @@ final class RatisLog implements ReplicatedLog {
 
     CompletableFuture<MemberReport> handleProbe(RaftProtocol.ProbeRequest request) {
         supervisor.recordContact(request.sender());
-        CompletableFuture<Boolean> barrier = request.requestBarrier() && isLeader()
-                ? commitBarrier()
+        CompletableFuture<Boolean> noOp = request.requestNoOp() && isLeader()
+                ? commitNoOp()
                         .handle((index, failure) -> failure == null)
                         .completeOnTimeout(false, 400, TimeUnit.MILLISECONDS)
                 : completedFuture(false);
-        return barrier.thenCompose(isCommitted -> executor.runQuery(() -> lifecycle.createReport(isCommitted)));
+        return noOp.thenCompose(isCommitted -> executor.runQuery(() -> lifecycle.createReport(isCommitted)));
     }
 
     private <R> CompletableFuture<R> callLeader(Function<LeaderOperations, CompletableFuture<R>> operation) {

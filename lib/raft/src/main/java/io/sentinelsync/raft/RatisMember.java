@@ -40,7 +40,7 @@ final class RatisMember {
     private volatile long campaignAllowedNanos = System.nanoTime();
     private volatile long replicatedIndex;
     private volatile boolean stopping;
-    private volatile boolean electedBelowFloor;
+    private volatile boolean electedWithShortLog;
 
     /** {@code initialVoters} is the configuration of an empty log; without any, the member waits for a leader. */
     RatisMember(
@@ -101,7 +101,7 @@ final class RatisMember {
 
     boolean isRunning() {
         return !stopping
-                && !electedBelowFloor
+                && !electedWithShortLog
                 && !group.isStopped()
                 && division.getInfo().isAlive();
     }
@@ -165,14 +165,14 @@ final class RatisMember {
     }
 
     boolean isCaughtUp() {
-        return !getLastEntry().precedes(group.getVoteFloor());
+        return !getLastEntry().precedes(group.getMinElectableEntry());
     }
 
     /** Unlike {@link #isCaughtUp}, this holds after a stop, which discards the entries that are queued for the disk. */
     boolean isCaughtUpOnDisk() {
         EntryId syncedEntry = findEntryId(division.getRaftLog().getFlushIndex());
         return isCaughtUp()
-                && !Objects.requireNonNullElse(syncedEntry, EntryId.NONE).precedes(group.getVoteFloor());
+                && !Objects.requireNonNullElse(syncedEntry, EntryId.NONE).precedes(group.getMinElectableEntry());
     }
 
     /**
@@ -181,14 +181,14 @@ final class RatisMember {
      */
     void checkElection() {
         if (!isCaughtUp()) {
-            electedBelowFloor = true;
+            electedWithShortLog = true;
         } else if (group.isUnverified()) {
             group.getEvidence().recordLogEnd(getLastEntry(), division.getInfo().getCurrentTerm());
         }
     }
 
-    boolean isElectedBelowFloor() {
-        return electedBelowFloor;
+    boolean isElectedWithShortLog() {
+        return electedWithShortLog;
     }
 
     boolean mayCampaign() {
@@ -202,7 +202,7 @@ final class RatisMember {
     RaftProtocol.Header createHeader(Member receiver) {
         return new RaftProtocol.Header(
                 group.getGroupId(),
-                group.getDirectory().getManifest().lineage(),
+                group.getDirectory().getManifest().historyId(),
                 getHost().self(),
                 receiver.id());
     }

@@ -55,7 +55,7 @@ final class RecoveryEvidence {
     }
 
     /** Records that the member has stopped waiting for {@code abandoned}, which can have been committed. */
-    void recordLoweredFloor(EntryId abandoned, MemberReport best) {
+    void recordLoweredMinEntry(EntryId abandoned, MemberReport best) {
         updateGaps(current -> current.withLogEnd(abandoned)
                 .withGap(new TermGaps.Gap(best.lastEntry(), abandoned.term() + 1, best.voters())));
     }

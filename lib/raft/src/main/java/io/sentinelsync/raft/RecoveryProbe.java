@@ -32,14 +32,14 @@ final class RecoveryProbe {
         contacts.addAll(local.voters());
     }
 
-    /** Blocks for one round of calls. {@code requestBarrier} must be false once this member acknowledges entries. */
-    RestartRule.Decision compareLogs(boolean requestBarrier) {
+    /** Blocks for one round of calls. {@code requestNoOp} must be false once this member acknowledges entries. */
+    RestartRule.Decision compareLogs(boolean requestNoOp) {
         boolean graceElapsed = System.nanoTime() - respondentsChangedNanos > GRACE_NANOS;
         Set<Member> targets = new HashSet<>(contacts);
         if (graceElapsed) {
-            targets.addAll(host.advisor().listWitnesses());
+            targets.addAll(host.stateProvider().listObservers());
         }
-        var request = new RaftProtocol.ProbeRequest(groupId, host.self(), requestBarrier);
+        var request = new RaftProtocol.ProbeRequest(groupId, host.self(), requestNoOp);
         List<CompletableFuture<RaftProtocol.ProbeReply>> calls = targets.stream()
                 .filter(target -> !target.id().equals(local.id()))
                 .map(target -> host.rpc()
@@ -47,18 +47,18 @@ final class RecoveryProbe {
                         .exceptionally(failure -> new RaftProtocol.ProbeReply(null, 0, null)))
                 .toList();
         Map<NodeId, MemberReport> reports = new TreeMap<>();
-        long witnessedIndex = host.getSeenIndex(groupId);
+        long observedIndex = host.getSeenIndex(groupId);
         for (CompletableFuture<RaftProtocol.ProbeReply> call : calls) {
             RaftProtocol.ProbeReply reply = call.join();
             MemberReport report = reply.report();
             if (report != null
-                    && local.lineage() != 0
-                    && report.lineage() != 0
-                    && report.lineage() != local.lineage()) {
+                    && local.historyId() != 0
+                    && report.historyId() != 0
+                    && report.historyId() != local.historyId()) {
                 // It belongs to a separately founded group, whose indexes mean nothing here.
                 continue;
             }
-            witnessedIndex = Math.max(witnessedIndex, reply.seenIndex());
+            observedIndex = Math.max(observedIndex, reply.seenIndex());
             if (report != null && !report.id().equals(local.id())) {
                 reports.put(report.id(), report);
                 contacts.addAll(report.voters());
@@ -71,9 +71,9 @@ final class RecoveryProbe {
         }
         respondents = reports.keySet();
         var evidence = new RestartRule.Evidence(
-                Math.max(witnessedIndex, highestCommitIndex),
+                Math.max(observedIndex, highestCommitIndex),
                 graceElapsed,
-                host.advisor().isNewGroup(groupId));
+                host.stateProvider().isNewGroup(groupId));
         return RestartRule.decideRestart(local, reports.values(), evidence);
     }
 }

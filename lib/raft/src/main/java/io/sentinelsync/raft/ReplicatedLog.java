@@ -24,7 +24,7 @@ public interface ReplicatedLog extends AutoCloseable {
      * Commits an entry that is appended after this call, shared between concurrent callers, and completes with the
      * applied index. Local state then includes everything committed before the call. Leader only.
      */
-    CompletableFuture<Long> commitBarrier();
+    CompletableFuture<Long> commitNoOp();
 
     /**
      * Reads the committed entry at {@code index}, which can block on the disk. Returns null for Raft's own entries.

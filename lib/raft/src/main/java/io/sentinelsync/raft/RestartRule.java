@@ -45,11 +45,11 @@ final class RestartRule {
     /**
      * What is known besides the members' reports.
      *
-     * @param witnessedIndex the highest index that any node has seen committed
+     * @param observedIndex the highest index that any node has seen committed
      * @param graceElapsed missing members have had time to start
      * @param knownNew the metadata says that the group has not had a leader
      */
-    record Evidence(long witnessedIndex, boolean graceElapsed, boolean knownNew) {}
+    record Evidence(long observedIndex, boolean graceElapsed, boolean knownNew) {}
 
     private RestartRule() {}
 
@@ -59,7 +59,7 @@ final class RestartRule {
 
         long term = reports.stream().mapToLong(MemberReport::term).max().orElseThrow();
         for (MemberReport report : reports) {
-            if (report.barrierCommitted()) {
+            if (report.noOpCommitted()) {
                 // A majority without this member holds an entry newer than anything that it acknowledged or voted for.
                 return new Decision(Verdict.RESUME, term, report, "the leader committed an entry without this member");
             }
@@ -90,9 +90,9 @@ final class RestartRule {
                 || present.stream().filter(MemberReport::intact).count() < majority) {
             return new Decision(Verdict.WAIT, term, best, "missing members: " + missing);
         }
-        if (evidence.witnessedIndex() > best.lastEntry().index()) {
+        if (evidence.observedIndex() > best.lastEntry().index()) {
             String reason = "index=%d was committed, but the reachable logs end at index=%d; missing members: %s"
-                    .formatted(evidence.witnessedIndex(), best.lastEntry().index(), missing);
+                    .formatted(evidence.observedIndex(), best.lastEntry().index(), missing);
             return new Decision(Verdict.WAIT, term, best, reason);
         }
         return new Decision(Verdict.RESUME_UNVERIFIED, term, best, "a majority is intact; missing members: " + missing);

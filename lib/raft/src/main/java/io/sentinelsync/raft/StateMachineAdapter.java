@@ -113,12 +113,12 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
 
     /** Works before the leader is ready, because its first entry cannot commit while a majority needs a snapshot. */
-    synchronized Snapshot writeSnapshot(Path directory) throws IOException {
+    synchronized Snapshot writeRaftSnapshot(Path directory) throws IOException {
         if (detached || !configuration.hasConfigurationEntry()) {
             throw new IOException("The log is closed or has applied no configuration");
         }
         try {
-            stateMachine.writeSnapshot(directory);
+            stateMachine.writeRaftSnapshot(directory);
         } catch (IOException | RuntimeException e) {
             group.reportFatalError(e);
             throw e;

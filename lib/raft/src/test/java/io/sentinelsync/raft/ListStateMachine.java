@@ -77,7 +77,7 @@ public final class ListStateMachine implements LogStateMachine {
     }
 
     @Override
-    public long writeSnapshot(Path directory) throws IOException {
+    public long writeRaftSnapshot(Path directory) throws IOException {
         DurableFiles.writeFile(directory.resolve("nested/state"), Json.encode(new State(index, hashes)));
         Files.write(directory.resolve("empty"), new byte[0]);
         Files.write(
@@ -86,7 +86,7 @@ public final class ListStateMachine implements LogStateMachine {
     }
 
     @Override
-    public void installSnapshot(Path directory) throws IOException {
+    public void installRaftSnapshot(Path directory) throws IOException {
         assertThat(directory.resolve("empty")).isEmptyFile();
         assertThat(directory.resolve("large"))
                 .hasBinaryContent(TestGroup.createEntry(7, 5_000_000).toArray());

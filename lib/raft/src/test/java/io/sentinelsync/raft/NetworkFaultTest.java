@@ -39,8 +39,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Appends entries and barriers on every member that claims to lead, while the network fails. No index may ever be reported
- * with two different entries, no barrier may precede an acknowledged entry, and the members must converge afterwards.
+ * Appends entries and no-op entries on every member that claims to lead, while the network fails. No index may ever be reported
+ * with two different entries, no no-op entry may precede an acknowledged entry, and the members must converge afterwards.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class NetworkFaultTest {
@@ -68,7 +68,7 @@ class NetworkFaultTest {
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
     private final AtomicLong acknowledgedIndex = new AtomicLong();
     private final Multiset<Integer> pendingAppends = ConcurrentHashMultiset.create();
-    private final Multiset<Integer> pendingBarriers = ConcurrentHashMultiset.create();
+    private final Multiset<Integer> pendingNoOps = ConcurrentHashMultiset.create();
     private long entrySeed;
 
     static LongStream listSeeds() {
@@ -104,7 +104,7 @@ class NetworkFaultTest {
             assertThat(violations).isEmpty();
             await("completion of every call")
                     .atMost(TestGroup.TIMEOUT)
-                    .until(() -> pendingAppends.isEmpty() && pendingBarriers.isEmpty());
+                    .until(() -> pendingAppends.isEmpty() && pendingNoOps.isEmpty());
         }
     }
 
@@ -120,7 +120,7 @@ class NetworkFaultTest {
                 callLeaders(group);
                 assertThat(violations)
                         .anyMatch(violation -> violation.startsWith("index="))
-                        .anyMatch(violation -> violation.startsWith("barrierIndex="));
+                        .anyMatch(violation -> violation.startsWith("noOpIndex="));
             });
         }
     }
@@ -151,12 +151,12 @@ class NetworkFaultTest {
         }
     }
 
-    /** Barriers have a limit of their own, so that they continue on a deposed leader whose appends are stuck. */
+    /** No-op entries have a limit of their own, so that they continue on a deposed leader whose appends are stuck. */
     private void callLeaders(TestGroup group) {
         for (int nodeIndex = 0; nodeIndex < MEMBER_COUNT; nodeIndex++) {
             TestGroup.Node node = group.getNode(nodeIndex);
             if (node != null && node.log().isLeader()) {
-                callWithinLimit(pendingBarriers, nodeIndex, () -> checkBarrier(node.log()));
+                callWithinLimit(pendingNoOps, nodeIndex, () -> checkNoOp(node.log()));
                 callWithinLimit(pendingAppends, nodeIndex, () -> appendEntry(node.log()));
             }
         }
@@ -170,11 +170,11 @@ class NetworkFaultTest {
         }
     }
 
-    private CompletableFuture<?> checkBarrier(ReplicatedLog log) {
+    private CompletableFuture<?> checkNoOp(ReplicatedLog log) {
         long minIndex = acknowledgedIndex.get();
-        return log.commitBarrier().thenAccept(barrierIndex -> {
-            if (barrierIndex < minIndex) {
-                violations.add("barrierIndex=%d precedes acknowledgedIndex=%d".formatted(barrierIndex, minIndex));
+        return log.commitNoOp().thenAccept(noOpIndex -> {
+            if (noOpIndex < minIndex) {
+                violations.add("noOpIndex=%d precedes acknowledgedIndex=%d".formatted(noOpIndex, minIndex));
             }
         });
     }

@@ -135,12 +135,12 @@ public final class RaftBenchmark {
         }
 
         @Override
-        public long writeSnapshot(Path directory) {
+        public long writeRaftSnapshot(Path directory) {
             return index;
         }
 
         @Override
-        public void installSnapshot(Path directory) {}
+        public void installRaftSnapshot(Path directory) {}
 
         @Override
         public void reset() {}

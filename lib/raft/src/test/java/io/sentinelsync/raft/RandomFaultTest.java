@@ -43,7 +43,7 @@ class RandomFaultTest {
             try {
                 writer.scheduleWithFixedDelay(() -> appendEntry(group), 0, 5, TimeUnit.MILLISECONDS);
                 for (int count = 0; count < FAULT_COUNT; count++) {
-                    long index = group.callLeader(ReplicatedLog::commitBarrier);
+                    long index = group.callLeader(ReplicatedLog::commitNoOp);
                     await("catch-up before fault %d of seed=%d".formatted(count, SEED))
                             .atMost(TestGroup.TIMEOUT)
                             .until(() -> voters.stream()

@@ -93,7 +93,7 @@ class RatisInternalsTest {
         try (var group = new TestGroup(directory, 1)) {
             RatisMember member = getLeaderMember(group);
             RaftLog ratisLog = member.getDivision().getRaftLog();
-            var caller = new Thread(() -> member.getLeaderOperations().commitBarrier());
+            var caller = new Thread(() -> member.getLeaderOperations().commitNoOp());
             long nextIndex = ratisLog.getNextIndex();
 
             synchronized (member.getDivision()) {

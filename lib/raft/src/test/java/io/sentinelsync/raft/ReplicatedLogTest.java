@@ -39,7 +39,7 @@ class ReplicatedLogTest {
                         .isEqualTo(entries.get(position));
                 group.acknowledgedHashes.add(entries.get(position).computeHash());
             }
-            assertThat(log.readEntry(log.commitBarrier().join())).isNull();
+            assertThat(log.readEntry(log.commitNoOp().join())).isNull();
             group.awaitConvergence();
         }
     }
@@ -111,18 +111,17 @@ class ReplicatedLogTest {
     }
 
     @Test
-    void busyLeaderWithoutQuorumFailsBarrierAndStepsDown() throws IOException {
+    void busyLeaderWithoutQuorumFailsNoOpAndStepsDown() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             group.awaitConvergence();
             int leader = group.awaitLeader();
             TestGroup.Node node = group.getNode(leader);
             group.stopNodes((leader + 1) % 3, (leader + 2) % 3);
-            CompletableFuture<Long> barrier = node.log().commitBarrier();
+            CompletableFuture<Long> noOp = node.log().commitNoOp();
             await().atMost(TestGroup.TIMEOUT)
                     .pollInterval(Duration.ofMillis(10))
                     .until(() -> node.log().append(Bytes.fromUtf8("x")).isCompletedExceptionally());
-            assertThatThrownBy(barrier::join)
-                    .matches(failure -> ServiceException.hasCode(failure, RaftError.NOT_LEADER));
+            assertThatThrownBy(noOp::join).matches(failure -> ServiceException.hasCode(failure, RaftError.NOT_LEADER));
             await().untilAsserted(
                             () -> assertThat(node.state().leadershipEvents).endsWith("ready", "lost"));
         }

@@ -89,7 +89,7 @@ final class RestartModel {
         private final List<Disk> backups = new ArrayList<>(List.of(Disk.EMPTY));
         private final Map<NodeId, MemberReport> reports = new TreeMap<>();
         private Disk disk = Disk.EMPTY;
-        private EntryId voteFloor = EntryId.NONE;
+        private EntryId minElectableEntry = EntryId.NONE;
         private boolean started = true;
         private boolean leading;
         private boolean faulty;
@@ -109,7 +109,7 @@ final class RestartModel {
             incarnation++;
             leading = false;
             started = !scenario.appliesRule;
-            voteFloor = EntryId.NONE;
+            minElectableEntry = EntryId.NONE;
             reports.clear();
         }
 
@@ -128,24 +128,25 @@ final class RestartModel {
             var evidence = new RestartRule.Evidence(0, scenario.allowsBareMajority, false);
             RestartRule.Decision decision = RestartRule.decideRestart(createReport(false), reports.values(), evidence);
             if (decision.allowsStart() && started) {
-                if (decision.best().lastEntry().precedes(voteFloor)) {
+                if (decision.best().lastEntry().precedes(minElectableEntry)) {
                     resumedUnverified = true;
-                    voteFloor = decision.best().lastEntry();
+                    minElectableEntry = decision.best().lastEntry();
                 }
             } else if (decision.allowsStart()) {
                 resumedUnverified |= decision.verdict() != RestartRule.Verdict.RESUME;
-                voteFloor = decision.best().lastEntry();
-                disk = new Disk(decision.term(), id, disk.log, disk.log.isEmpty() ? voteFloor : disk.catchUpTarget);
+                minElectableEntry = decision.best().lastEntry();
+                disk = new Disk(
+                        decision.term(), id, disk.log, disk.log.isEmpty() ? minElectableEntry : disk.catchUpTarget);
                 started = true;
                 reports.clear();
                 incarnation++;
                 return;
             }
-            boolean requestBarrier = !started;
+            boolean requestNoOp = !started;
             callOthers((other, respond) -> {
                 Consumer<MemberReport> sendReport = report -> respond.accept(() -> reports.put(report.id(), report));
                 sendReport.accept(other.createReport(false));
-                if (other.leading && requestBarrier) {
+                if (other.leading && requestNoOp) {
                     other.appendEntry(() -> sendReport.accept(other.createReport(true)));
                 }
             });
@@ -157,7 +158,7 @@ final class RestartModel {
             disk = new Disk(term, id, disk.log, disk.catchUpTarget);
             Runnable countVote = createQuorumCounter(term, () -> leading = true);
             callOthers((other, respond) -> {
-                if (!lastEntry.precedes(other.voteFloor)
+                if (!lastEntry.precedes(other.minElectableEntry)
                         && other.acceptTerm(term)
                         && other.disk.votedFor < 0
                         && !lastEntry.precedes(other.getLastEntry())) {
@@ -222,7 +223,7 @@ final class RestartModel {
             return started && term == disk.term;
         }
 
-        private MemberReport createReport(boolean barrierCommitted) {
+        private MemberReport createReport(boolean noOpCommitted) {
             boolean intact =
                     isCaughtUp() || (!disk.log.isEmpty() && !getLastEntry().precedes(disk.catchUpTarget));
             return new MemberReport(
@@ -235,11 +236,11 @@ final class RestartModel {
                     getLastEntry(),
                     0,
                     voters,
-                    barrierCommitted);
+                    noOpCommitted);
         }
 
         private boolean isCaughtUp() {
-            return started && !getLastEntry().precedes(voteFloor);
+            return started && !getLastEntry().precedes(minElectableEntry);
         }
 
         private EntryId getLastEntry() {

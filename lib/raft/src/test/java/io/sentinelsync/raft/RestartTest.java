@@ -239,11 +239,11 @@ class RestartTest {
     }
 
     @Test
-    void oldMajorityWaitsWhileWitnessHasSeenMore() throws IOException {
+    void oldMajorityWaitsWhileObserverHasSeenMore() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             long lastIndex = leaveSuffixOnFirstMemberOnly(group);
             group.startNodes(1, 2);
-            group.getNode(2).host().addWitness(groupId -> lastIndex);
+            group.getNode(2).host().addSeenIndexSource(groupId -> lastIndex);
             group.assertNoLeader();
             group.startNodes(0);
             group.awaitConvergence();
@@ -251,7 +251,7 @@ class RestartTest {
     }
 
     @Test
-    void memberDiscardsSuffixThatUnwitnessedOldMajorityHasReplaced() throws IOException {
+    void memberDiscardsSuffixThatUnobservedOldMajorityHasReplaced() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             leaveSuffixOnFirstMemberOnly(group);
             group.acknowledgedHashes.clear();

@@ -3,7 +3,7 @@ package io.sentinelsync.rocksdb;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from the current state of a {@link RocksStore} or from a {@link RocksSnapshot}. */
+/** Reads from the current state of a {@link RocksStore} or from a {@link RocksView}. */
 public interface RocksReader {
     byte @Nullable [] get(RocksFamily family, byte[] key);
 

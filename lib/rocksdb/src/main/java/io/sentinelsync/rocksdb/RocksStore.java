@@ -126,8 +126,8 @@ public final class RocksStore implements RocksReader, AutoCloseable {
         return createCursor(null, family, startKey, endKey);
     }
 
-    public RocksSnapshot openSnapshot() {
-        return new RocksSnapshot(this);
+    public RocksView openView() {
+        return new RocksView(this);
     }
 
     public RocksBatch createBatch() {
@@ -213,7 +213,7 @@ public final class RocksStore implements RocksReader, AutoCloseable {
         return runQuery(() -> database.getLongProperty(getHandle(family), "rocksdb.estimate-num-keys"));
     }
 
-    /** Waits for open cursors, snapshots and batches. Does not flush: unflushed batches are lost, as in a crash. */
+    /** Waits for open cursors, views and batches. Does not flush: unflushed batches are lost, as in a crash. */
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {

@@ -69,14 +69,14 @@ class RocksStoreTest {
     }
 
     @Test
-    void snapshotAndCheckpointExcludeLaterWrites(@TempDir Path checkpointParent) {
+    void viewAndCheckpointExcludeLaterWrites(@TempDir Path checkpointParent) {
         Path checkpoint = checkpointParent.resolve("checkpoint");
         try (RocksStore store = openStore()) {
             writeValue(store, new byte[] {1});
             store.createCheckpoint(checkpoint);
-            try (RocksSnapshot snapshot = store.openSnapshot()) {
+            try (RocksView view = store.openView()) {
                 writeValue(store, new byte[] {2});
-                try (RocksCursor cursor = snapshot.openCursor(ROWS, KEY, new byte[] {2})) {
+                try (RocksCursor cursor = view.openCursor(ROWS, KEY, new byte[] {2})) {
                     assertThat(cursor.getValue()).containsExactly(1);
                 }
             }

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One lane to one peer, from the connection attempt to the first failure. Confined to its event loop, except for {@link #submitFrame}. */
+/** One traffic class to one peer, from the connection attempt to the first failure. Confined to its event loop, except for {@link #submitFrame}. */
 final class OutboundConnection extends FrameHandler {
     private record PendingCall<R>(RpcMethod<?, R> method, CompletableFuture<R> response, ScheduledFuture<?> timer) {
         void completeCall(Address peer, int type, BinaryReader body) {

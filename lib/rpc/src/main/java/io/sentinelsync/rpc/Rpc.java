@@ -27,18 +27,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's endpoint for calls to and from other nodes. Thread-safe. Handlers and response callbacks run on I/O threads
- * and must not block. Messages of one lane to one peer arrive in call order, and a lost connection or a full send queue can drop any of them.
+ * and must not block. Messages of one traffic class to one peer arrive in call order, and a lost connection or a full send queue can drop any of them.
  */
 public final class Rpc implements AutoCloseable {
     /** The highest feature level of this release, which it announces on every connection. */
     public static final int SUPPORTED_FEATURE_LEVEL = 4;
 
-    private record Route(Address peer, Lane lane) {}
+    private record Route(Address peer, TrafficClass trafficClass) {}
 
     private final MethodRegistry registry = new MethodRegistry();
     private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
     private final Map<Address, Integer> inboundConnectionCounts = new ConcurrentHashMap<>();
-    private final Map<Lane, EventLoop> localLoops = new ConcurrentHashMap<>();
+    private final Map<TrafficClass, EventLoop> localLoops = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong();
     private final PeerLocations locations = new PeerLocations();
     private final Handshake handshake;
@@ -176,7 +176,7 @@ public final class Rpc implements AutoCloseable {
     }
 
     private EventLoop getLocalLoop(RpcMethod<?, ?> method) {
-        return localLoops.computeIfAbsent(method.lane(), lane -> eventLoops.next());
+        return localLoops.computeIfAbsent(method.trafficClass(), trafficClass -> eventLoops.next());
     }
 
     private <Q, R> void callLocally(
@@ -209,7 +209,7 @@ public final class Rpc implements AutoCloseable {
     }
 
     private OutboundConnection getConnection(Address peer, RpcMethod<?, ?> method) {
-        return connections.computeIfAbsent(new Route(peer, method.lane()), route -> {
+        return connections.computeIfAbsent(new Route(peer, method.trafficClass()), route -> {
             EventLoop eventLoop = eventLoops.next();
             var connection = new OutboundConnection(
                     peer,
@@ -239,8 +239,8 @@ public final class Rpc implements AutoCloseable {
         inboundConnectionCounts.merge(greeting.advertisedAddress(), 1, Integer::sum);
         channel.closeFuture()
                 .addListener(closed -> inboundConnectionCounts.merge(greeting.advertisedAddress(), -1, Integer::sum));
-        for (Lane lane : Lane.values()) {
-            OutboundConnection connection = connections.get(new Route(greeting.advertisedAddress(), lane));
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            OutboundConnection connection = connections.get(new Route(greeting.advertisedAddress(), trafficClass));
             if (connection != null) {
                 connection.getEventLoop().execute(() -> connection.closeUnlessConnectedTo(greeting.processId()));
             }

@@ -12,7 +12,8 @@ import io.sentinelsync.core.Codec;
  * @param version changes with the layout of the request or the response. A node registers every released version, and
  *     calls a new one only once the cluster's feature level allows it
  */
-public record RpcMethod<Q, R>(String name, int version, Lane lane, Codec<Q> requestCodec, Codec<R> responseCodec) {
+public record RpcMethod<Q, R>(
+        String name, int version, TrafficClass trafficClass, Codec<Q> requestCodec, Codec<R> responseCodec) {
     /** The response of a method that returns nothing but success. */
     public static final Codec<Boolean> ACKNOWLEDGEMENT =
             new Codec<>((value, writer) -> writer.writeBoolean(value), BinaryReader::readBoolean);
@@ -45,8 +46,8 @@ public record RpcMethod<Q, R>(String name, int version, Lane lane, Codec<Q> requ
     }
 
     /** Creates version 1 of a method. */
-    public RpcMethod(String name, Lane lane, Codec<Q> requestCodec, Codec<R> responseCodec) {
-        this(name, 1, lane, requestCodec, responseCodec);
+    public RpcMethod(String name, TrafficClass trafficClass, Codec<Q> requestCodec, Codec<R> responseCodec) {
+        this(name, 1, trafficClass, requestCodec, responseCodec);
     }
 
     WireId getWireId() {

@@ -48,7 +48,8 @@ class AcceptLimiterTest extends RpcFixture {
     void keepsEstablishedPeerConnectedAndAdmitsNewPeer() throws IOException {
         Rpc server = serveName("server", new Rpc(RpcSettings.forLoopback(0), new AcceptLimiter(LIMIT)));
         Rpc established = startEndpoint("established");
-        var delayed = new RpcMethod<>("test.delayed", Lane.CONTROL, GET_NAME.requestCodec(), GET_NAME.responseCodec());
+        var delayed = new RpcMethod<>(
+                "test.delayed", TrafficClass.CONTROL, GET_NAME.requestCodec(), GET_NAME.responseCodec());
         var response = new CompletableFuture<Bytes>();
         server.register(delayed, request -> response);
         CompletableFuture<Bytes> pending = established.call(server.getAddress(), delayed, Bytes.EMPTY, TIMEOUT);

@@ -22,9 +22,9 @@ import org.junit.jupiter.api.Test;
 
 class FrameEncoderTest {
     private static final RpcMethod<Bytes, Bytes> SEND_ROWS =
-            new RpcMethod<>("test.rows", Lane.BULK, Codec.BYTES, Codec.BYTES);
+            new RpcMethod<>("test.rows", TrafficClass.BULK, Codec.BYTES, Codec.BYTES);
     private static final RpcMethod<Bytes, Bytes> SEND_BLOCK =
-            new RpcMethod<>("test.block", Lane.BULK, Codec.BYTES, Codec.BYTES);
+            new RpcMethod<>("test.block", TrafficClass.BULK, Codec.BYTES, Codec.BYTES);
     private static final Bytes TEXT = Bytes.fromUtf8("row ".repeat(10_000));
 
     private final MeterRegistry meters = new SimpleMeterRegistry();

@@ -46,7 +46,8 @@ class PeerAddressTest extends RpcFixture {
     @Test
     void failsCallsToEarlierProcessAndLetsNameDecideWhileBothRun() {
         Rpc original = startPeer("original", "127.0.0.1");
-        var unanswered = new RpcMethod<>("test.hang", Lane.CONTROL, GET_NAME.requestCodec(), GET_NAME.responseCodec());
+        var unanswered =
+                new RpcMethod<>("test.hang", TrafficClass.CONTROL, GET_NAME.requestCodec(), GET_NAME.responseCodec());
         original.register(unanswered, request -> new CompletableFuture<>());
         CompletableFuture<Bytes> pending = caller.call(peer, unanswered, Bytes.EMPTY, TIMEOUT);
         getName(caller, peer);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 abstract class RpcFixture {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final RpcMethod<Bytes, Bytes> GET_NAME =
-            new RpcMethod<>("test.getName", Lane.CONTROL, Codec.BYTES, Codec.BYTES);
+            new RpcMethod<>("test.getName", TrafficClass.CONTROL, Codec.BYTES, Codec.BYTES);
 
     private final List<AutoCloseable> resources = new ArrayList<>();
 

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class RpcTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final RpcMethod<Bytes, Bytes> ECHO =
-            new RpcMethod<>("test.echo", Lane.BULK, Codec.BYTES, Codec.BYTES);
+            new RpcMethod<>("test.echo", TrafficClass.BULK, Codec.BYTES, Codec.BYTES);
 
     private final Rpc client = Rpc.start(RpcSettings.forLoopback(0));
     private Rpc server = Rpc.start(RpcSettings.forLoopback(0));

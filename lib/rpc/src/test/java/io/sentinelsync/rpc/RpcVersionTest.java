@@ -26,7 +26,7 @@ class RpcVersionTest extends RpcFixture {
 
     @Test
     void namesUnknownMethod() {
-        var unknown = new RpcMethod<>("test.unknown", Lane.CONTROL, Codec.BYTES, Codec.BYTES);
+        var unknown = new RpcMethod<>("test.unknown", TrafficClass.CONTROL, Codec.BYTES, Codec.BYTES);
 
         assertThatThrownBy(() -> client.call(server.getAddress(), unknown, Bytes.EMPTY, TIMEOUT)
                         .join())
@@ -55,6 +55,6 @@ class RpcVersionTest extends RpcFixture {
     }
 
     private static RpcMethod<Bytes, Bytes> createVersion(int version) {
-        return new RpcMethod<>(GET_NAME.name(), version, Lane.CONTROL, Codec.BYTES, Codec.BYTES);
+        return new RpcMethod<>(GET_NAME.name(), version, TrafficClass.CONTROL, Codec.BYTES, Codec.BYTES);
     }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code cluster.json}: how to reach a running cluster. It contains secrets.
  *
- * @param signingKey the Base64url HS256 key that signs tablets' tokens
+ * @param signingKey the Base64url HS256 key that signs clients' tokens
  * @param sourceNodes the simulator's processes; empty for an external source
  * @param adminAuthority the PEM certificate that signs those of the admin API, if that uses TLS
  */

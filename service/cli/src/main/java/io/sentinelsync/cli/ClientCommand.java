@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "client", description = "Diagnoses tablets.")
+@Command(name = "client", description = "Diagnoses clients.")
 final class ClientCommand {
 
     @Command(

@@ -81,7 +81,7 @@ final class NodeCommand implements Callable<Integer> {
 
     @Command(
             name = "drain",
-            description = "Moves a node's tablets and leadership away for maintenance. It keeps its data.")
+            description = "Moves a node's clients and leadership away for maintenance. It keeps its data.")
     void drainNode(
             @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
             throws IOException {

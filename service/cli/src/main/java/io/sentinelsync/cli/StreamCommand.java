@@ -10,7 +10,7 @@ final class StreamCommand {
     @Command(
             name = "resnapshot",
             description =
-                    "Scans the source again. Tablets keep the last checkpoint, then download only the differences.")
+                    "Scans the source again. Clients keep the last checkpoint, then download only the differences.")
     void requestResnapshot(@Mixin StreamOptions stream) throws IOException {
         stream.sendCommand("resnapshot");
     }

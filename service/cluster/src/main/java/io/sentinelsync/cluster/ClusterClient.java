@@ -23,7 +23,7 @@ public record ClusterClient(NodeId nodeId, Rpc rpc, Metadata metadata, Liveness 
     /** Calls {@code target}. If it has left the cluster, this node receives the call instead. */
     public <Q, R> CompletableFuture<R> callNodeOrSelf(
             NodeId target, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        Address address = metadata.getSnapshot()
+        Address address = metadata.getView()
                 .get(NodeRecord.TABLE.getKey(target))
                 .filter(unused -> !target.equals(nodeId))
                 .map(NodeRecord::address)

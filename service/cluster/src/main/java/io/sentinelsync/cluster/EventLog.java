@@ -5,7 +5,7 @@ import io.sentinelsync.core.StreamId;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Records events for operators. Read the history with {@code snapshot.list(ClusterEvent.TABLE)}. */
+/** Records events for operators. Read the history with {@code metadata.list(ClusterEvent.TABLE)}. */
 public interface EventLog {
     /** Logs the event and adds it to the bounded, durable history in the background. Never blocks or throws. */
     void recordEvent(ErrorCode code, @Nullable StreamId streamId, String message);

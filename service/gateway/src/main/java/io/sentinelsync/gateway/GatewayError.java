@@ -4,7 +4,7 @@ import com.google.common.base.Enums;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.ServiceException;
 
-/** The errors that tablets receive, each with its HTTP status and its code in the client protocol. */
+/** The errors that clients receive, each with its HTTP status and its code in the client protocol. */
 public enum GatewayError implements ErrorCode {
     INVALID_REQUEST(400, "PSYNC_S2001"),
     TOKEN_INVALID(401, "PSYNC_S2101"),

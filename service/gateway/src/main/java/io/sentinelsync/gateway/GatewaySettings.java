@@ -6,11 +6,11 @@ import io.sentinelsync.rpc.TlsFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The configuration of a node's tablet endpoint.
+ * The configuration of a node's client endpoint.
  *
  * @param listen port 0 selects a free port
  * @param database the source database, for compiling rules
- * @param threadCount event loops for tablet sockets
+ * @param threadCount event loops for client sockets
  * @param workerThreadCount threads that encode and compress downloads, and as many that verify signatures
  */
 public record GatewaySettings(

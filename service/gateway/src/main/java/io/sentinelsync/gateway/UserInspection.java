@@ -54,7 +54,7 @@ public record UserInspection(
      *
      * @param state {@code current}, or what the connection is waiting for
      * @param checkpointId the last completed checkpoint, or 0
-     * @param checkpointAgeMillis the time since that checkpoint, or since the connect. An unaffected tablet is sent no
+     * @param checkpointAgeMillis the time since that checkpoint, or since the connect. An unaffected client is sent no
      *     checkpoints, so a high age in the state {@code current} is normal
      * @param streamCheckpointId the stream's last checkpoint that this node has received
      * @param buckets empty for a closed connection

@@ -63,7 +63,7 @@ class HttpEndpointTest {
         assertThat(stream.getHeader("Content-Encoding")).isEqualTo(compression);
         assertThat(stream.readCheckpoint())
                 .hasSize(100)
-                .isEqualTo(gateway.cluster.getSource().computeExpectedRows("ana", stream.tablet.getCheckpointId()));
+                .isEqualTo(gateway.cluster.getSource().computeExpectedRows("ana", stream.client.getCheckpointId()));
         for (int length : List.of(1, 70_000, 300_000, 2)) {
             gateway.publishDocument("jobs", "live", "ana", "x".repeat(length));
             assertThat(stream.readCheckpoint().get("jobs/live")).hasSize(length);
@@ -88,7 +88,7 @@ class HttpEndpointTest {
         assertThat(inspection.connections()).singleElement().satisfies(connection -> {
             assertThat(connection.clientId()).isEqualTo("c");
             assertThat(connection.state()).isEqualTo("current");
-            assertThat(connection.checkpointId()).isEqualTo(stream.tablet.getCheckpointId());
+            assertThat(connection.checkpointId()).isEqualTo(stream.client.getCheckpointId());
             assertThat(connection.buckets()).hasSize(2);
         });
 
@@ -96,7 +96,7 @@ class HttpEndpointTest {
         stream.readCheckpoint();
 
         assertThat(response.get().body()).isEqualTo("{\"data\":{\"%s\":\"%d\"}}".formatted(field, expectedId));
-        assertThat(stream.tablet.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(stream.client.getCheckpointId()).isEqualTo(expectedId);
         assertThat(gateway.registry
                         .get("sentinelsync.gateway.confirmation")
                         .timer()
@@ -159,7 +159,7 @@ class HttpEndpointTest {
         HttpSyncStream stream = gateway.openStream(gateway.createRequest("/rule-sets/north/sync/stream", "ana", "{}")
                 .setHeader("Authorization", authorization));
         stream.readCheckpoint();
-        assertThat(stream.tablet.getStreamId()).isEqualTo(otherStream.getId());
+        assertThat(stream.client.getStreamId()).isEqualTo(otherStream.getId());
     }
 
     @ParameterizedTest
@@ -176,7 +176,7 @@ class HttpEndpointTest {
             HttpSyncStream stream = gateway.openStream(gateway.createRequest(prefix + "sync/stream", "ana", "{}")
                     .setHeader("Authorization", authorization));
             stream.readCheckpoint();
-            assertThat(stream.tablet.getStreamId()).isEqualTo(northStream.getId());
+            assertThat(stream.client.getStreamId()).isEqualTo(northStream.getId());
             var response = gateway.sendRequest(
                     gateway.createRequest(prefix + "write-checkpoint2.json?client_id=c", "ana", null)
                             .setHeader("Authorization", authorization));
@@ -279,11 +279,11 @@ class HttpEndpointTest {
         HttpSyncStream stream = gateway.openStream("ana", "{}");
         stream.readCheckpoint();
 
-        gateway.cluster.update((snapshot, changes) ->
+        gateway.cluster.update((metadata, changes) ->
                 changes.put(NodeRecord.TABLE.getKey(node.id()), node.withLifecycle(NodeLifecycle.DRAINING)));
         assertThat(gateway.service.isReady()).isFalse();
         assertThat(stream.readLine().required("token_expires_in").intValue()).isEqualTo(1);
-        gateway.cluster.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(node.id()), node));
+        gateway.cluster.update((metadata, changes) -> changes.put(NodeRecord.TABLE.getKey(node.id()), node));
 
         assertThat(gateway.openStream("ana", "{}").readCheckpoint()).isEmpty();
     }
@@ -321,7 +321,7 @@ class HttpEndpointTest {
     }
 
     @Test
-    void sendsTabletsElsewhereWhileTheClusterIsUnreachable() throws Exception {
+    void sendsClientsElsewhereWhileTheClusterIsUnreachable() throws Exception {
         HttpSyncStream stream = gateway.openStream("ana", "{}");
         stream.readCheckpoint();
 

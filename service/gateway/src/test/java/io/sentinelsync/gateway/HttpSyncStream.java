@@ -8,7 +8,7 @@ import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.primitives.Ints;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
-import io.sentinelsync.gateway.model.ModelTablet;
+import io.sentinelsync.gateway.model.ModelSyncClient;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
@@ -20,9 +20,9 @@ import java.util.zip.GZIPInputStream;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a sync stream with the JDK's and the MongoDB driver's decoders, and applies it to a {@link ModelTablet}. */
+/** Reads a sync stream with the JDK's and the MongoDB driver's decoders, and applies it to a {@link ModelSyncClient}. */
 final class HttpSyncStream {
-    final ModelTablet tablet = new ModelTablet();
+    final ModelSyncClient client = new ModelSyncClient();
     private final HttpResponse<InputStream> response;
     private final InputStream input;
 
@@ -68,17 +68,17 @@ final class HttpSyncStream {
             }
             line = Json.MAPPER.readTree(bytes.toByteArray());
         }
-        tablet.receiveLine(line);
+        client.receiveLine(line);
         return line;
     }
 
-    /** Reads through the next complete checkpoint and returns the tablet's rows. */
+    /** Reads through the next complete checkpoint and returns the client's rows. */
     Map<String, String> readCheckpoint() throws IOException {
         JsonNode line;
         do {
             line = requireNonNull(readLine(), "The response ended");
         } while (!line.has("checkpoint_complete"));
-        return tablet.getRows();
+        return client.getRows();
     }
 
     /** Decompressors always report available bytes, which would make a buffer block until it is full. */

@@ -11,7 +11,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.gateway.model.ModelCluster;
-import io.sentinelsync.gateway.model.ModelTablet;
+import io.sentinelsync.gateway.model.ModelSyncClient;
 import io.sentinelsync.gateway.protocol.RSocketFrame;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
@@ -37,7 +37,7 @@ class RSocketEndpointTest {
     private final GatewayFixture gateway = new GatewayFixture();
 
     private final BlockingQueue<RSocketFrame> frames = new LinkedBlockingQueue<>();
-    private final ModelTablet tablet = new ModelTablet();
+    private final ModelSyncClient client = new ModelSyncClient();
     private WebSocket socket;
 
     @BeforeEach
@@ -77,7 +77,7 @@ class RSocketEndpointTest {
         sendFrame(1, RSocketFrame.REQUEST_N, 0, Unpooled.buffer().writeInt(1));
 
         assertThat(receiveLine()).isTrue();
-        assertThat(tablet.getRows()).containsEntry("jobs/1", "inspect");
+        assertThat(client.getRows()).containsEntry("jobs/1", "inspect");
     }
 
     @Test
@@ -94,10 +94,10 @@ class RSocketEndpointTest {
 
         assertThat(first.body().length()).isEqualTo(0xFFFFFF - 6);
         assertThat(List.of(first.flags(), last.flags())).containsExactly(0xA0, 0x20);
-        tablet.receiveLine(HttpSyncStream.decodeBson(
+        client.receiveLine(HttpSyncStream.decodeBson(
                 new BinaryWriter().writeRaw(first.body()).writeRaw(last.body()).toArray()));
         assertThat(receiveLine()).isTrue();
-        assertThat(tablet.getRows().get("jobs/1")).hasSameSizeAs(content);
+        assertThat(client.getRows().get("jobs/1")).hasSameSizeAs(content);
     }
 
     @Test
@@ -140,7 +140,7 @@ class RSocketEndpointTest {
     }
 
     private boolean receiveLine() throws InterruptedException {
-        return tablet.receiveLine(HttpSyncStream.decodeBson(frames.take().body().toArray()));
+        return client.receiveLine(HttpSyncStream.decodeBson(frames.take().body().toArray()));
     }
 
     private void sendSetup(String mediaType, String authorization) {

@@ -64,7 +64,7 @@ class UserHistoryEndpointTest {
                 .get(0);
 
         assertThat(closed.cause()).contains("draining");
-        assertThat(closed.connection().checkpointId()).isEqualTo(stream.tablet.getCheckpointId());
+        assertThat(closed.connection().checkpointId()).isEqualTo(stream.client.getCheckpointId());
         assertThat(closed.connection().request().parameters()).contains("north");
         assertThat(closed.connection().request().unknownSubscriptions()).isEqualTo("misspelled");
     }

@@ -14,7 +14,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -130,7 +130,7 @@ public final class IngestService implements AutoCloseable {
         this.spoolSettings = spoolSettings;
         directory = new SpoolDirectory(settings.directory());
         SpoolNode.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
-        subscription = cluster.metadata().subscribe(snapshot -> executor.execute(this::reconcileSpool));
+        subscription = cluster.metadata().subscribe(metadataView -> executor.execute(this::reconcileSpool));
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
     }
 
@@ -163,7 +163,7 @@ public final class IngestService implements AutoCloseable {
     /** Only a spool of an unknown format stops the node. After a failure of the disk, the next period tries again. */
     private void reconcileSpool() {
         try {
-            MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+            MetadataView metadata = cluster.metadata().getView();
             isSourceRefused = sentinel.findRefusal().isPresent();
             if (metadata.isEnabled(FeatureLevel.LEVEL_2)
                     && metadata.get(SpoolPlacement.KEY).isEmpty()) {
@@ -199,7 +199,7 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
-    private SpoolNode updateSpool(MetadataSnapshot metadata) {
+    private SpoolNode updateSpool(MetadataView metadata) {
         Map<StreamId, StreamFilter> compiled = new TreeMap<>();
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
             for (StreamRules rules : stream.listRules()) {
@@ -305,7 +305,7 @@ public final class IngestService implements AutoCloseable {
         @Override
         public List<NodeId> listSpools() {
             SpoolPlacement placement =
-                    SpoolPlacement.readFrom(cluster.metadata().getSnapshot());
+                    SpoolPlacement.readFrom(cluster.metadata().getView());
             Stream<NodeId> staying = placement.listTargetVoters().stream().map(Member::id);
             return Stream.concat(staying, placement.leavingMembers().stream()).toList();
         }
@@ -313,7 +313,7 @@ public final class IngestService implements AutoCloseable {
         @Override
         public <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout) {
             return cluster.metadata()
-                    .getSnapshot()
+                    .getView()
                     .get(NodeRecord.TABLE.getKey(node))
                     .map(record -> cluster.rpc().call(record.address(), method, request, timeout))
                     .orElseGet(() -> failedFuture(createNoSpoolError(node)));
@@ -321,7 +321,7 @@ public final class IngestService implements AutoCloseable {
 
         @Override
         public boolean hasFeatureLevel3() {
-            return cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3);
+            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_3);
         }
 
         @Override
@@ -395,7 +395,7 @@ public final class IngestService implements AutoCloseable {
 
         /** A node of an earlier release cannot decode the mark of an insert in a spool's events. */
         private List<ChangeEvent> convertToFeatureLevel(List<ChangeEvent> batch) {
-            return cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_4)
+            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_4)
                     ? batch
                     : batch.stream()
                             .map(event -> event instanceof ChangeEvent.DocumentChange change

@@ -36,7 +36,9 @@ public final class SentinelClassifier {
         if (document.epoch() > known.epoch() || (isKnownEpoch && document.getCheckpointCounter() > known.ceiling())) {
             return new AheadOfMetadata(new Damaged(damagedEpoch, describeRangeViolation(document, known)));
         }
-        if (isKnownEpoch ? document.counter() < known.floor() : document.getCheckpointCounter() >= known.floor()) {
+        if (isKnownEpoch
+                ? document.counter() < known.firstCounter()
+                : document.getCheckpointCounter() >= known.firstCounter()) {
             return new Damaged(damagedEpoch, describeRangeViolation(document, known));
         }
         if (previous == null || document.getId().isSuccessorOf(previous)) {
@@ -94,7 +96,7 @@ public final class SentinelClassifier {
                         document.epoch(),
                         document.getCheckpointCounter(),
                         known.epoch(),
-                        known.floor(),
+                        known.firstCounter(),
                         known.ceiling());
     }
 }

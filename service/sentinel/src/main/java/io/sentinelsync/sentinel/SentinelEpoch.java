@@ -1,12 +1,13 @@
 package io.sentinelsync.sentinel;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.OptionalLong;
 
 /**
  * The metadata record of the current epoch. Its counters, with and without the sentinel's offset, lie in {@code
- * floor..ceiling}, inclusive, and those of every earlier epoch lie below {@code floor}.
+ * firstCounter..ceiling}, inclusive, and those of every earlier epoch lie below {@code firstCounter}.
  *
  * @param installed whether the sentinel has been written with this epoch. Bumps start only afterwards, so a bump that
  *     matches nothing proves damage, whereas an epoch that is not installed can safely be written again
@@ -25,7 +26,7 @@ import java.util.OptionalLong;
  */
 public record SentinelEpoch(
         long epoch,
-        long floor,
+        @JsonProperty("floor") long firstCounter,
         long ceiling,
         boolean installed,
 
@@ -45,20 +46,24 @@ public record SentinelEpoch(
     /** A deleted stream keeps its fence for a while, because its leader can still be running. */
     private static final int MAX_DELETED_FENCE_COUNT = 64;
 
-    public SentinelEpoch(long epoch, long floor, long ceiling, boolean installed) {
-        this(epoch, floor, ceiling, installed, List.of());
+    public SentinelEpoch(long epoch, long firstCounter, long ceiling, boolean installed) {
+        this(epoch, firstCounter, ceiling, installed, List.of());
     }
 
     /** Returns the current epoch, or {@link #NONE}. */
-    public static SentinelEpoch readFrom(MetadataSnapshot metadata) {
+    public static SentinelEpoch readFrom(MetadataView metadata) {
         return metadata.get(KEY).orElse(NONE);
     }
 
     /** Returns an epoch above this one and {@code usedEpoch}, with counters above this range and {@code usedCounter}. */
     public SentinelEpoch createSuccessor(long usedEpoch, long usedCounter) {
-        long nextFloor = Math.max(ceiling, usedCounter) + 1;
+        long nextFirstCounter = Math.max(ceiling, usedCounter) + 1;
         return new SentinelEpoch(
-                Math.max(epoch, usedEpoch) + 1, nextFloor, nextFloor + MIN_RESERVED_COUNTERS, false, fences);
+                Math.max(epoch, usedEpoch) + 1,
+                nextFirstCounter,
+                nextFirstCounter + MIN_RESERVED_COUNTERS,
+                false,
+                fences);
     }
 
     /** Returns the record after a report of damage in {@code damagedEpoch}. Only the first report changes it. */
@@ -68,7 +73,7 @@ public record SentinelEpoch(
 
     /** Returns the record after the sentinel was written with {@code writtenEpoch}. */
     public SentinelEpoch markInstalled(long writtenEpoch) {
-        return writtenEpoch == epoch ? new SentinelEpoch(epoch, floor, ceiling, true, fences) : this;
+        return writtenEpoch == epoch ? new SentinelEpoch(epoch, firstCounter, ceiling, true, fences) : this;
     }
 
     /**
@@ -79,7 +84,7 @@ public record SentinelEpoch(
     public SentinelEpoch raiseCeiling(long bumpedEpoch, long counter, long clockCounter) {
         long reserve = Longs.constrainToRange(clockCounter - counter, MIN_RESERVED_COUNTERS, MAX_RESERVED_COUNTERS);
         return bumpedEpoch == epoch && counter <= ceiling && ceiling - counter < reserve / 2
-                ? new SentinelEpoch(epoch, floor, counter + reserve, installed, fences)
+                ? new SentinelEpoch(epoch, firstCounter, counter + reserve, installed, fences)
                 : this;
     }
 
@@ -93,7 +98,7 @@ public record SentinelEpoch(
         long counter = computeCounterAboveFences();
         return counter <= ceiling
                 ? this
-                : new SentinelEpoch(epoch, floor, counter + MIN_RESERVED_COUNTERS, installed, fences);
+                : new SentinelEpoch(epoch, firstCounter, counter + MIN_RESERVED_COUNTERS, installed, fences);
     }
 
     public Optional<StreamFence> findFence(StreamId streamId) {
@@ -114,13 +119,14 @@ public record SentinelEpoch(
      * Fences each of {@code streamIds} at the ceiling, and returns a bound on their checkpoint IDs. For one use inside
      * a metadata update.
      */
-    public static long fenceStreams(List<StreamId> streamIds, MetadataSnapshot snapshot, MetadataChanges changes) {
-        SentinelEpoch record = readFrom(snapshot);
+    public static long fenceStreams(List<StreamId> streamIds, MetadataView metadataView, MetadataChanges changes) {
+        SentinelEpoch record = readFrom(metadataView);
         for (StreamId streamId : streamIds) {
             record = record.addFence(streamId);
         }
         List<StreamFence> deleted = record.fences.stream()
-                .filter(fence -> snapshot.get(StreamRecord.TABLE.getKey(fence.streamId()))
+                .filter(fence -> metadataView
+                        .get(StreamRecord.TABLE.getKey(fence.streamId()))
                         .isEmpty())
                 .toList();
         List<StreamFence> kept = new ArrayList<>(record.fences);
@@ -150,6 +156,6 @@ public record SentinelEpoch(
     }
 
     private SentinelEpoch withFences(List<StreamFence> newFences) {
-        return new SentinelEpoch(epoch, floor, ceiling, installed, List.copyOf(newFences));
+        return new SentinelEpoch(epoch, firstCounter, ceiling, installed, List.copyOf(newFences));
     }
 }

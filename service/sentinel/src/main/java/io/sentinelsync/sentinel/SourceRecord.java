@@ -2,7 +2,7 @@ package io.sentinelsync.sentinel;
 
 import com.google.common.collect.ImmutableSortedMap;
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.NodeId;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ public record SourceRecord(
         addresses = ImmutableSortedMap.copyOf(addresses);
     }
 
-    public static SourceRecord readFrom(MetadataSnapshot metadata) {
+    public static SourceRecord readFrom(MetadataView metadata) {
         return metadata.get(KEY).orElse(NONE);
     }
 

@@ -7,6 +7,6 @@ public sealed interface Stamp {
     /** A stream's private barrier. */
     record Barrier(StreamId streamId, long nonce) implements Stamp {}
 
-    /** A tablet's checkpoint request, for every stream of {@code ruleSet}. */
+    /** A client's checkpoint request, for every stream of {@code ruleSet}. */
     record CheckpointRequest(String ruleSet, long userKey, long nonce) implements Stamp {}
 }

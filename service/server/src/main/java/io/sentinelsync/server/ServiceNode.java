@@ -71,7 +71,7 @@ public final class ServiceNode implements AutoCloseable {
         return node;
     }
 
-    /** Hands over tablets and leadership, then stops. */
+    /** Hands over clients and leadership, then stops. */
     @Override
     public void close() {
         while (!services.isEmpty()) {
@@ -176,8 +176,8 @@ public final class ServiceNode implements AutoCloseable {
                         raftHost.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
                 .join());
 
-        addService(metadata.subscribe(snapshot -> {
-            if (snapshot.get(NodeRecord.TABLE.getKey(cluster.nodeId())).isEmpty()) {
+        addService(metadata.subscribe(metadataView -> {
+            if (metadataView.get(NodeRecord.TABLE.getKey(cluster.nodeId())).isEmpty()) {
                 onFatalError.accept(
                         new ServiceException(ClusterError.NODE_REMOVED, "It was removed from the cluster."));
             }

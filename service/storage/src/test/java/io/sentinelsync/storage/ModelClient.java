@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** One bucket on a tablet, which applies operations as the client protocol specifies. */
+/** One bucket on a client, which applies operations as the client protocol specifies. */
 public final class ModelClient {
     private final Map<Bytes, Operation> rows = new HashMap<>();
     private final List<Operation> received = new ArrayList<>();
@@ -27,7 +27,7 @@ public final class ModelClient {
         return range;
     }
 
-    /** Loses the continuation, which only a gateway holds, and resumes from the position that the tablet stores. */
+    /** Loses the continuation, which only a gateway holds, and resumes from the position that the client stores. */
     public void reconnect() {
         range = new BucketRange(range.bucket(), storedPosition);
     }

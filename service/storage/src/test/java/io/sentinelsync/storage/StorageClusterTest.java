@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.MoreExecutors;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -89,7 +89,7 @@ class StorageClusterTest {
         cluster.updateNode("n1", node -> node.withFailed(true));
         cluster.updateNode("n2", node -> node.withLifecycle(NodeLifecycle.REMOVING));
         waitUntil(() -> !cluster.metadata
-                .getSnapshot()
+                .getView()
                 .get(NodeRecord.TABLE.getKey("n2"))
                 .orElseThrow()
                 .hasRole(Role.STORAGE));
@@ -179,9 +179,9 @@ class StorageClusterTest {
                         .readSummaries(getLatestPoint(), List.of("b0"))
                         .join())
                 .matches(failure -> ServiceException.hasCode(failure, StorageError.STORAGE_UNAVAILABLE));
-        waitUntil(() -> !cluster.metadata.getSnapshot().list(LostStream.TABLE).isEmpty());
+        waitUntil(() -> !cluster.metadata.getView().list(LostStream.TABLE).isEmpty());
         deleteStream();
-        waitUntil(() -> cluster.metadata.getSnapshot().list(LostStream.TABLE).isEmpty());
+        waitUntil(() -> cluster.metadata.getView().list(LostStream.TABLE).isEmpty());
     }
 
     @Test
@@ -309,12 +309,12 @@ class StorageClusterTest {
 
     private void deleteStream() {
         cluster.metadata.update(
-                (snapshot, changes) -> changes.remove(StreamRecord.TABLE.getKey(StorageTestCluster.STREAM_ID)));
+                (metadataView, changes) -> changes.remove(StreamRecord.TABLE.getKey(StorageTestCluster.STREAM_ID)));
     }
 
     private void assertAllCopiesMatchModel() {
         waitForCopies();
-        MetadataSnapshot metadata = cluster.metadata.getSnapshot();
+        MetadataView metadata = cluster.metadata.getView();
         for (String bucket : cluster.model.listBuckets()) {
             for (NodeId owner : PartitionMap.readFrom(metadata)
                     .assignments()

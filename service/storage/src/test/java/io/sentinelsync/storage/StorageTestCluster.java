@@ -59,7 +59,7 @@ final class StorageTestCluster implements AutoCloseable {
 
     StorageTestCluster(Path directory) {
         this.directory = directory;
-        metadata.update((snapshot, changes) -> changes.put(
+        metadata.update((metadataView, changes) -> changes.put(
                 StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
         controller = new PartitionController(
                 coordinator, events, new SimpleMeterRegistry(), feeds, createSettings("coordinator"));
@@ -92,7 +92,7 @@ final class StorageTestCluster implements AutoCloseable {
                         nodeFeeds));
         NodeRecord record =
                 NodeRecord.createActive(cluster.nodeId(), cluster.rpc().getAddress(), "", Set.of(Role.STORAGE));
-        metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(name), record));
+        metadata.update((metadataView, changes) -> changes.put(NodeRecord.TABLE.getKey(name), record));
     }
 
     void stopNode(String name) {
@@ -103,8 +103,8 @@ final class StorageTestCluster implements AutoCloseable {
 
     void updateNode(String name, UnaryOperator<NodeRecord> update) {
         MetadataKey<NodeRecord> key = NodeRecord.TABLE.getKey(name);
-        metadata.update((snapshot, changes) ->
-                changes.put(key, update.apply(snapshot.get(key).orElseThrow())));
+        metadata.update((metadataView, changes) ->
+                changes.put(key, update.apply(metadataView.get(key).orElseThrow())));
     }
 
     FakeFeeds getFeeds(String name) {

@@ -9,7 +9,7 @@ import io.sentinelsync.core.ServiceException;
 /**
  * One entry of a bucket's history. The log holds PUT and REMOVE; storage derives MOVE and CLEAR by compaction.
  *
- * @param bucket the name within its stream, without the stream prefix that tablets see
+ * @param bucket the name within its stream, without the stream prefix that clients see
  * @param rowKey an encoded {@link RowKey}; empty for MOVE and CLEAR
  * @param data the row as a UTF-8 JSON object, plain or compressed (see {@link RowHeader}); empty unless {@code kind} is PUT
  */

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMember;
 import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import io.sentinelsync.core.MemoryBudget;
@@ -15,6 +17,9 @@ import io.sentinelsync.core.PeriodicTasks;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -45,6 +50,8 @@ class ArchitectureTest {
             .put("bench", "rpc raft stream admin simulator localcluster")
             .put("commands", "rules source cli simulator localcluster bench admin replicator control")
             .buildOrThrow();
+
+    private static final Pattern WORD_SEPARATOR = Pattern.compile("[_$]|(?<=[a-z0-9])(?=[A-Z])");
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
@@ -141,6 +148,43 @@ class ArchitectureTest {
                         call -> call.getName().matches("schedule(WithFixedDelay|AtFixedRate)")
                                 && call.getTargetOwner().isAssignableTo(ScheduledExecutorService.class)))
                 .check(CLASSES);
+    }
+
+    @Test
+    void topLevelClassesHaveDistinctNames() {
+        assertThat(CLASSES.stream()
+                        .filter(JavaClass::isTopLevelClass)
+                        .map(JavaClass::getSimpleName)
+                        .filter(name -> !name.equals("package-info")))
+                .doesNotHaveDuplicates();
+    }
+
+    /** The terms that replace these words are in docs/architecture.md. */
+    @Test
+    void identifiersContainNoRetiredWords() {
+        assertThat(findIdentifiers("hubs?|lanes?|witness(es|ed)?|lineages?|advisors?"))
+                .as("only a released error code keeps such a word")
+                .containsExactly("io.sentinelsync.raft.RaftError.LOG_LINEAGE_MISMATCH");
+        assertThat(findIdentifiers("tablets?"))
+                .as("only the benchmark has tablets, because its workloads and reports name them")
+                .allMatch(name -> name.startsWith("io.sentinelsync.bench."));
+    }
+
+    /** Returns the full names of the classes, fields and methods whose own name has a word that matches {@code wordRegex}. */
+    private static List<String> findIdentifiers(String wordRegex) {
+        Predicate<String> isRetired =
+                Pattern.compile(wordRegex, Pattern.CASE_INSENSITIVE).asMatchPredicate();
+        Predicate<String> hasRetiredWord =
+                name -> WORD_SEPARATOR.splitAsStream(name).anyMatch(isRetired);
+        return Stream.concat(
+                        CLASSES.stream()
+                                .filter(type -> hasRetiredWord.test(type.getSimpleName()))
+                                .map(JavaClass::getName),
+                        CLASSES.stream()
+                                .flatMap(type -> type.getMembers().stream())
+                                .filter(member -> hasRetiredWord.test(member.getName()))
+                                .map(JavaMember::getFullName))
+                .toList();
     }
 
     private static void forbidDependencies(String module, List<String> forbidden) {

@@ -7,7 +7,7 @@ import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -32,7 +32,7 @@ import io.sentinelsync.storage.engine.Compactor;
 import io.sentinelsync.storage.engine.EngineLimits;
 import io.sentinelsync.storage.engine.PackCollector;
 import io.sentinelsync.storage.engine.PartitionSets;
-import io.sentinelsync.storage.engine.StoreSnapshot;
+import io.sentinelsync.storage.engine.StoreView;
 import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.placement.ResumeFloor;
 import io.sentinelsync.stream.FeedEntry;
@@ -88,14 +88,13 @@ class StoredDirectoryTest {
         Path current = directory.resolve("metadata");
         runNode(
                 current,
-                metadata -> metadata.update((snapshot, changes) -> records.forEach(stored -> stored.writeTo(changes)))
+                metadata -> metadata.update((view, changes) -> records.forEach(stored -> stored.writeTo(changes)))
                         .join());
 
         for (Path released : StoredSamples.extractReleasedDirectories(current)) {
             runNode(released, metadata -> {
-                MetadataSnapshot snapshot = metadata.readLatest().join();
-                records.forEach(
-                        stored -> assertThat(snapshot.get(stored.key())).isEqualTo(Optional.of(stored.value())));
+                MetadataView view = metadata.readLatest().join();
+                records.forEach(stored -> assertThat(view.get(stored.key())).isEqualTo(Optional.of(stored.value())));
             });
         }
     }
@@ -124,8 +123,8 @@ class StoredDirectoryTest {
         try (BucketStore store = BucketStore.open(resources, storeDirectory, LIMITS)) {
             int lastId = ENTRY_COUNT + 3;
             applyEntries(store, ENTRY_COUNT + 1, lastId, lastId);
-            try (StoreSnapshot snapshot = store.openSnapshot()) {
-                return snapshot.readPages(
+            try (StoreView view = store.openView()) {
+                return view.readPages(
                         IntStream.range(0, ENTRY_COUNT)
                                 .mapToObj(opId -> new BucketRange("a", opId))
                                 .toList(),

@@ -33,7 +33,7 @@ class StoredRowTest {
         for (List<String> sample : List.of(
                 current, StoredSamples.readText("rows-compressed-1.txt").lines().toList())) {
             var metadata = new FakeMetadata();
-            metadata.update((snapshot, changes) -> changes.put(
+            metadata.update((metadataView, changes) -> changes.put(
                     new MetadataKey<>(sample.get(0), JsonNode.class),
                     Json.decode(Bytes.fromUtf8(sample.get(1)), JsonNode.class)));
             var decompressor = new RowDecompressor(STREAM_ID, metadata);
@@ -48,13 +48,13 @@ class StoredRowTest {
 
     private static List<String> createSample() {
         var metadata = new FakeMetadata();
-        metadata.update((snapshot, changes) -> changes.put(
+        metadata.update((metadataView, changes) -> changes.put(
                 StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
         var compressor = new RowCompressor(STREAM_ID, metadata, Runnable::run);
         Bytes withoutDictionary = compressor.compressRow("a", "jobs", createRow(0));
         IntStream.range(1, 1000).forEach(id -> compressor.compressRow("a", "jobs", createRow(id)));
-        RowDictionary dictionary = RowDictionary.listDictionaries(metadata.getSnapshot(), STREAM_ID)
-                .get(0);
+        RowDictionary dictionary =
+                RowDictionary.listDictionaries(metadata.getView(), STREAM_ID).get(0);
         return List.of(
                 RowDictionary.createKey(STREAM_ID, dictionary.id()).name(),
                 Json.encode(dictionary).toUtf8(),

@@ -12,7 +12,7 @@ import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.sdk.FieldOpsExample;
-import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.integration.sdk.SdkClient;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.source.MongoServer;
@@ -54,7 +54,7 @@ class DeploymentIT {
     private MongoDatabase database;
     private LocalCluster cluster;
     private FieldOpsExample example;
-    private SdkTablet tablet;
+    private SdkClient syncClient;
 
     @BeforeAll
     void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws IOException {
@@ -72,7 +72,7 @@ class DeploymentIT {
         restartCluster(NODES);
         cluster.getAdmin()
                 .waitForStatus(TIMEOUT, status -> status.path("featureLevel").asInt() == FeatureLevel.LATEST.value());
-        tablet = example.connectTablet("ana", 0, SdkTablet.Options.HTTP);
+        syncClient = example.connectClient("ana", 0, SdkClient.Options.HTTP);
     }
 
     @AfterAll
@@ -80,7 +80,7 @@ class DeploymentIT {
         Optional.ofNullable(example).ifPresent(FieldOpsExample::close);
         Optional.ofNullable(cluster).ifPresent(LocalCluster::close);
         Optional.ofNullable(server).ifPresent(MongoServer::close);
-        Optional.ofNullable(tablet).ifPresent(SdkTablet::close);
+        Optional.ofNullable(syncClient).ifPresent(SdkClient::close);
     }
 
     /** The added lookup is first, so the compiler renumbers the stored one. */
@@ -88,7 +88,7 @@ class DeploymentIT {
     @Order(0)
     void addsLookupInPlaceAndKeepsTheStoredOne() throws IOException {
         String siteOperations = "SELECT bucket || ' ' || op_id FROM ps_oplog WHERE row_type = 'sites' ORDER BY op_id";
-        List<String> initialOperations = tablet.queryValues(siteOperations);
+        List<String> initialOperations = syncClient.queryValues(siteOperations);
         database.getCollection("depots").insertOne(new Document("_id", "north").append("keeper", "ana"));
         database.getCollection("tools").insertOne(new Document("_id", "wrench").append("depot", "north"));
         Path file = Files.writeString(
@@ -101,12 +101,12 @@ class DeploymentIT {
 
         assertThat(runCommand("rules deploy %s --directory %s".formatted(file, directory)))
                 .contains("Plan: in place", "scans only collections=[depots, tools]");
-        tablet.waitForValues("SELECT row_id FROM ps_oplog WHERE row_type = 'tools'", "wrench");
-        assertThat(tablet.queryValues(siteOperations)).isNotEmpty().isEqualTo(initialOperations);
+        syncClient.waitForValues("SELECT row_id FROM ps_oplog WHERE row_type = 'tools'", "wrench");
+        assertThat(syncClient.queryValues(siteOperations)).isNotEmpty().isEqualTo(initialOperations);
 
         runCommand(formatMigrate("rollback"));
-        tablet.waitForValues("SELECT row_id FROM ps_oplog WHERE row_type = 'tools'");
-        FieldOpsExample.confirmNotesEdit(tablet, "after the rollback");
+        syncClient.waitForValues("SELECT row_id FROM ps_oplog WHERE row_type = 'tools'");
+        FieldOpsExample.confirmNotesEdit(syncClient, "after the rollback");
     }
 
     @Test
@@ -123,13 +123,13 @@ class DeploymentIT {
         restartCluster(NODES);
         assertThat(runFailingCommand(formatMigrate("finish"))).contains("is held");
         assertThat(cluster.getAdmin().getStatus().path("problems").toString()).contains("DEPLOYMENT_HELD");
-        FieldOpsExample.confirmNotesEdit(tablet, "while held");
+        FieldOpsExample.confirmNotesEdit(syncClient, "while held");
 
         runCommand(formatMigrate("confirm"));
-        tablet.waitForValues(ORDER_COUNT, "0");
+        syncClient.waitForValues(ORDER_COUNT, "0");
         runCommand(formatMigrate("abort"));
         waitForSingleStream();
-        tablet.waitForValues(ORDER_COUNT, "2");
+        syncClient.waitForValues(ORDER_COUNT, "2");
     }
 
     @Test
@@ -142,17 +142,17 @@ class DeploymentIT {
                     .insertOne(new Document("_id", new BsonBinary(BsonBinarySubType.UUID_LEGACY, uuid)));
         }
 
-        tablet.waitForValues(PART_COUNT, "5");
+        syncClient.waitForValues(PART_COUNT, "5");
     }
 
     @Test
     @Order(3)
     void confirmsWhileTheStreamForRollbackIsBrokenAndRollsBackOnceItIsRepaired() throws IOException {
         runCommand(formatDeploy("query: SELECT _id AS id, name, stock_count FROM parts", "queries: []"));
-        tablet.waitForValues(PART_COUNT, "0");
+        syncClient.waitForValues(PART_COUNT, "0");
         replacePartsWithView();
 
-        FieldOpsExample.confirmNotesEdit(tablet, "beside a broken stream");
+        FieldOpsExample.confirmNotesEdit(syncClient, "beside a broken stream");
         runCommand(formatMigrate("rollback"));
         database.getCollection("parts").drop();
         database.createCollection(
@@ -161,8 +161,8 @@ class DeploymentIT {
                         .changeStreamPreAndPostImagesOptions(new ChangeStreamPreAndPostImagesOptions(true)));
         database.getCollection("parts").insertOne(new Document("_id", "part"));
 
-        tablet.waitForValues(PART_COUNT, "1");
-        assertThat(tablet.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
+        syncClient.waitForValues(PART_COUNT, "1");
+        assertThat(syncClient.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
                 .containsExactly("beside a broken stream");
     }
 
@@ -170,12 +170,12 @@ class DeploymentIT {
     @Order(4)
     void connectsAndRetiresBrokenStreamAfterRestart() throws IOException {
         runCommand(formatMigrate("set --percent 100"));
-        tablet.waitForValues(PART_COUNT, "0");
+        syncClient.waitForValues(PART_COUNT, "0");
         replacePartsWithView();
         // Without the third member, the broken stream cannot prove that its log is complete.
         restartCluster(NODES.subList(0, 2));
 
-        FieldOpsExample.confirmNotesEdit(tablet, "after the restart");
+        FieldOpsExample.confirmNotesEdit(syncClient, "after the restart");
         long confirmedId = cluster.getAdmin().getStatus().path("streams").findValues("checkpointId").stream()
                 .mapToLong(JsonNode::asLong)
                 .max()
@@ -187,9 +187,9 @@ class DeploymentIT {
                         .sendRequest("GET", AdminClient.formatPath("metadata"), null)
                         .findValue("floorCheckpointId")
                         .asLong())
-                .as("the floor, which must cover a suffix that the restarted log may have lost")
+                .as("the lower bound, which must cover a suffix that the restarted log may have lost")
                 .isGreaterThanOrEqualTo(confirmedId);
-        FieldOpsExample.confirmNotesEdit(tablet, "after the retirement");
+        FieldOpsExample.confirmNotesEdit(syncClient, "after the retirement");
     }
 
     private void replacePartsWithView() {

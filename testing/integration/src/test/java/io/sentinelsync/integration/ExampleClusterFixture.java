@@ -6,7 +6,7 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
 import io.sentinelsync.integration.sdk.FieldOpsExample;
-import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.integration.sdk.SdkClient;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import java.io.IOException;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Gives each test a cluster that serves the field-ops example, and a real SDK tablet of the user ana on node-1. */
+/** Gives each test a cluster that serves the field-ops example, and a real SDK client of the user ana on node-1. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class ExampleClusterFixture {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -31,7 +31,7 @@ abstract class ExampleClusterFixture {
 
     LocalCluster cluster;
     FieldOpsExample example;
-    SdkTablet tablet;
+    SdkClient syncClient;
 
     private final int nodeCount;
 
@@ -50,15 +50,15 @@ abstract class ExampleClusterFixture {
         example = new FieldOpsExample(cluster, directory);
         example.seedSource();
         cluster.deployAndWait(FieldOpsExample.readRules());
-        tablet = example.connectTablet("ana", 0, SdkTablet.Options.HTTP);
+        syncClient = example.connectClient("ana", 0, SdkClient.Options.HTTP);
     }
 
     @AfterEach
     void stopCluster() {
         try (var unusedCluster = cluster;
                 var unusedExample = example) {
-            if (tablet != null) {
-                tablet.close();
+            if (syncClient != null) {
+                syncClient.close();
             }
         }
     }
@@ -68,7 +68,7 @@ abstract class ExampleClusterFixture {
     }
 
     void confirmEdit(String notes) {
-        FieldOpsExample.confirmNotesEdit(tablet, notes);
+        FieldOpsExample.confirmNotesEdit(syncClient, notes);
     }
 
     void writeToSource(Consumer<MongoDatabase> write) {
@@ -77,9 +77,9 @@ abstract class ExampleClusterFixture {
         }
     }
 
-    long readTabletCheckpoint() {
-        return Long.parseLong(
-                tablet.queryValues("SELECT CAST(max(last_applied_op) AS TEXT) FROM ps_buckets WHERE name != '$local'")
-                        .get(0));
+    long readClientCheckpoint() {
+        return Long.parseLong(syncClient
+                .queryValues("SELECT CAST(max(last_applied_op) AS TEXT) FROM ps_buckets WHERE name != '$local'")
+                .get(0));
     }
 }

@@ -1,6 +1,6 @@
 package io.sentinelsync.integration;
 
-import static io.sentinelsync.integration.InstalledCluster.NODE_INDEXES;
+import static io.sentinelsync.integration.InstalledCluster.ALL_NODES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,7 +26,7 @@ import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.admin.ClusterDescriptor.ServiceNode;
 import io.sentinelsync.bench.balancer.LoadBalancer;
 import io.sentinelsync.integration.fault.PrometheusServer;
-import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.integration.sdk.SdkClient;
 import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.rpc.TlsFiles;
 import io.sentinelsync.source.MongoServer;
@@ -84,7 +84,7 @@ class InstallationIT {
     private final List<ServiceNode> relayedNodes = new ArrayList<>();
     private final List<DelayRelay> adminRelays = new ArrayList<>();
     private final List<Duration> adminDelays =
-            new CopyOnWriteArrayList<>(Collections.nCopies(NODE_INDEXES.size(), Duration.ZERO));
+            new CopyOnWriteArrayList<>(Collections.nCopies(ALL_NODES.size(), Duration.ZERO));
     private volatile boolean isJwksAvailable = true;
     private Path directory;
     private ECKey signingKey;
@@ -108,7 +108,7 @@ class InstallationIT {
                 new CreateCollectionOptions()
                         .changeStreamPreAndPostImagesOptions(new ChangeStreamPreAndPostImagesOptions(true)));
         parts = database.getCollection("parts");
-        for (int index : NODE_INDEXES) {
+        for (int index : ALL_NODES) {
             cluster.startNode(index);
             ServiceNode node = descriptor.nodes().get(index);
             var relay = new DelayRelay(URI.create(node.adminUrl()).getPort(), () -> adminDelays.get(index));
@@ -138,7 +138,7 @@ class InstallationIT {
                         directory.resolve("tls/ca.crt")));
         await().atMost(TIMEOUT).until(() -> {
             openStream();
-            return streams.stream().map(SyncStream::node).distinct().count() == NODE_INDEXES.size();
+            return streams.stream().map(SyncStream::node).distinct().count() == ALL_NODES.size();
         });
     }
 
@@ -157,16 +157,16 @@ class InstallationIT {
     @ParameterizedTest
     @ValueSource(strings = {"http", "web-socket"})
     void servesSdk(String connectionMethod) throws Exception {
-        try (SdkTablet tablet = SdkTablet.start(
+        try (SdkClient syncClient = SdkClient.start(
                 directory.resolve(connectionMethod),
                 loadBalancer.getUrl().toString(),
                 issueToken(0),
                 "",
-                new SdkTablet.Options(connectionMethod, "legacy"),
+                new SdkClient.Options(connectionMethod, "legacy"),
                 Map.of("NODE_EXTRA_CA_CERTS", directory.resolve("tls/ca.crt").toString()))) {
             String name = insertPart();
 
-            tablet.waitForValues("SELECT count(*) FROM parts WHERE name = '%s'".formatted(name), "1");
+            syncClient.waitForValues("SELECT count(*) FROM parts WHERE name = '%s'".formatted(name), "1");
         }
     }
 
@@ -184,9 +184,9 @@ class InstallationIT {
     @Test
     void keepsClientsWhileAllNodesPause() throws Exception {
         Thread.sleep(SCRIPT_WARMUP_MILLIS);
-        cluster.signalNodes("STOP", NODE_INDEXES);
+        cluster.signalNodes("STOP", ALL_NODES);
         Thread.sleep(1500);
-        cluster.signalNodes("CONT", NODE_INDEXES);
+        cluster.signalNodes("CONT", ALL_NODES);
         waitUntilNodesAreReady();
 
         checkStreamsContinue(streams);
@@ -405,7 +405,7 @@ class InstallationIT {
     }
 
     private void waitUntilNodesAreReady() {
-        for (int index : NODE_INDEXES) {
+        for (int index : ALL_NODES) {
             await().atMost(TIMEOUT)
                     .ignoreExceptionsInstanceOf(IOException.class)
                     .until(() -> getReadinessStatus(index) == 200);

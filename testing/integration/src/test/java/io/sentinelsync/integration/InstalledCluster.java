@@ -21,7 +21,7 @@ import java.util.Map;
  * deploy/config.yaml and deploy/environment, in which only addresses, paths, secrets and the heap's size differ.
  */
 final class InstalledCluster implements AutoCloseable {
-    static final List<Integer> NODE_INDEXES = List.of(0, 1, 2);
+    static final List<Integer> ALL_NODES = List.of(0, 1, 2);
     static final String READ_ONLY_TOKEN = "read-only-token-of-this-test";
 
     private static final String ADMIN_TOKEN = "admin-token-of-this-test";
@@ -55,9 +55,9 @@ final class InstalledCluster implements AutoCloseable {
                                 ProcessHandle.current().pid()));
 
         List<String> clusterAddresses =
-                NODE_INDEXES.stream().map(unused -> allocateAddress()).toList();
+                ALL_NODES.stream().map(unused -> allocateAddress()).toList();
         List<ServiceNode> nodes = new ArrayList<>();
-        for (int index : NODE_INDEXES) {
+        for (int index : ALL_NODES) {
             nodes.add(installNode(index, clusterAddresses));
         }
         descriptor = new ClusterDescriptor(
@@ -124,7 +124,7 @@ final class InstalledCluster implements AutoCloseable {
                 .replace("0.0.0.0:8081", adminAddress)
                 .replace("0.0.0.0:8082", clusterAddresses.get(index))
                 .replace("${NODE_ID}.${DOMAIN}:8082", clusterAddresses.get(index));
-        for (int founderIndex : NODE_INDEXES) {
+        for (int founderIndex : ALL_NODES) {
             config = config.replace(
                     "sync-%d.${DOMAIN}:8082".formatted(founderIndex), clusterAddresses.get(founderIndex));
         }

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.sdk.FieldOpsExample;
-import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.integration.sdk.SdkClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class MigrationIT extends ExampleClusterFixture {
     @Test
-    void movesTabletsToNewRulesAndFreesOldStream() throws IOException {
+    void movesClientsToNewRulesAndFreesOldStream() throws IOException {
         String oldStreamId =
                 cluster.getAdmin().getActiveStream("default").path("id").asText();
         assertThat(runOnCluster("rules deploy " + writeRules("streams:", "# A comment.\nstreams:")))
@@ -26,23 +26,23 @@ class MigrationIT extends ExampleClusterFixture {
                         "rules deploy %s --directory %s".formatted(writeRules("title,", "nope(title),"), directory)))
                 .contains("rules.yaml:", "nope");
 
-        try (SdkTablet offlineTablet = example.connectTablet("ben", 1, SdkTablet.Options.HTTP)) {
-            offlineTablet.disconnect();
+        try (SdkClient offlineClient = example.connectClient("ben", 1, SdkClient.Options.HTTP)) {
+            offlineClient.disconnect();
             runOnCluster("rules deploy --no-wait --retire-after 1s " + writeRules("title,", "upper(title) AS title,"));
             for (int editIndex = 0;
                     cluster.getAdmin().getStatus().path("streams").size() > 1;
                     editIndex++) {
-                long previousCheckpoint = readTabletCheckpoint();
+                long previousCheckpoint = readClientCheckpoint();
                 confirmEdit("edit " + editIndex);
-                assertThat(readTabletCheckpoint()).isGreaterThan(previousCheckpoint);
-                assertThat(tablet.queryValues(TITLES))
+                assertThat(readClientCheckpoint()).isGreaterThan(previousCheckpoint);
+                assertThat(syncClient.queryValues(TITLES))
                         .isIn(
                                 List.of("Replace pump seal", "Inspect pressure valve"),
                                 List.of("REPLACE PUMP SEAL", "INSPECT PRESSURE VALVE"));
             }
-            tablet.waitForValues(TITLES, "REPLACE PUMP SEAL", "INSPECT PRESSURE VALVE");
-            offlineTablet.connect(example.getSyncUrl(2));
-            offlineTablet.waitForValues(TITLES, "TEST BACKUP GENERATOR");
+            syncClient.waitForValues(TITLES, "REPLACE PUMP SEAL", "INSPECT PRESSURE VALVE");
+            offlineClient.connect(example.getSyncUrl(2));
+            offlineClient.waitForValues(TITLES, "TEST BACKUP GENERATOR");
         }
         await().atMost(TIMEOUT)
                 .ignoreExceptionsInstanceOf(UncheckedIOException.class)
@@ -57,15 +57,15 @@ class MigrationIT extends ExampleClusterFixture {
     void rollsBackManualMigrationWhileNodeIsDown() throws IOException {
         runOnCluster("rules deploy --manual --migrate-over 1s " + writeRules("title,", "upper(title) AS title,"));
         confirmEdit("before the cutover");
-        assertThat(tablet.queryValues(TITLES)).contains("Replace pump seal");
+        assertThat(syncClient.queryValues(TITLES)).contains("Replace pump seal");
 
         runOnCluster("rules migrate set --percent 100");
-        tablet.waitForValues(TITLES, "REPLACE PUMP SEAL", "INSPECT PRESSURE VALVE");
+        syncClient.waitForValues(TITLES, "REPLACE PUMP SEAL", "INSPECT PRESSURE VALVE");
         cluster.killNode(new NodeId("node-2"));
         confirmEdit("on the new stream");
 
         runOnCluster("rules migrate rollback");
-        tablet.waitForValues(TITLES, "Replace pump seal", "Inspect pressure valve");
+        syncClient.waitForValues(TITLES, "Replace pump seal", "Inspect pressure valve");
         runOnCluster("rules migrate abort");
         cluster.getAdmin()
                 .waitForStatus(TIMEOUT, status -> status.path("streams").size() == 1);

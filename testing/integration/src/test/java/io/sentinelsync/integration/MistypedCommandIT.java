@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import io.sentinelsync.integration.sdk.FieldOpsExample;
-import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.integration.sdk.SdkClient;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.localcluster.TokenIssuer;
@@ -90,8 +90,8 @@ class MistypedCommandIT {
 
     @Test
     void impliesNoRuleSetAndNamesTheTargetOfEachRemedy() throws IOException {
-        try (SdkTablet north = deployAndConnect("north");
-                SdkTablet other = connectTablet("default")) {
+        try (SdkClient north = deployAndConnect("north");
+                SdkClient other = connectClient("default")) {
             String misspelled = RULES.replace("FROM work_orders", "FROM work_order");
             runFailingOnCluster(formatDeploy("default", misspelled));
             String remedy =
@@ -125,7 +125,7 @@ class MistypedCommandIT {
 
     @Test
     void holdsChangeThatRefusesConnectedUsersAndUndoesItOnAbort() throws IOException {
-        try (SdkTablet tablet = deployAndConnect("field")) {
+        try (SdkClient syncClient = deployAndConnect("field")) {
             String deploy = formatDeploy("field", RULES);
             assertThat(runFailingOnCluster(deploy + " --audience feild"))
                     .contains("DEPLOYMENT_HELD", "refuse 1 of 1 sampled users", "has aud=[field]")
@@ -133,7 +133,7 @@ class MistypedCommandIT {
             assertThat(runOnCluster("status --events 100"))
                     .contains("warning DEPLOYMENT_HELD", "Next for rule set field")
                     .containsPattern("node-\\d +DEPLOYMENT_HELD .*feild");
-            reconnectTablet(tablet, "field");
+            reconnectClient(syncClient, "field");
             assertThat(runOnCluster("rules migrate abort --rule-set field")).contains("Discarded the held change");
             assertThat(cluster.getAdmin().getStatus().path("problems").toString())
                     .doesNotContain("feild");
@@ -149,13 +149,13 @@ class MistypedCommandIT {
             assertThat(runOnCluster(deploy + " --required-claim technician=ana"))
                     .contains("Deployed", "requiredClaim");
             assertThat(runOnCluster("status --events 100")).containsPattern("TOKEN_POLICY_CHANGED .*technician=ana");
-            reconnectTablet(tablet, "field");
+            reconnectClient(syncClient, "field");
         }
     }
 
     @Test
     void holdsRulesWithMisspelledClaimOrParameter() throws IOException {
-        try (SdkTablet tablet = deployAndConnect("claims")) {
+        try (SdkClient syncClient = deployAndConnect("claims")) {
             assertThat(runFailingOnCluster(formatDeploy("claims", RULES.replace("'technician'", "'technican'"))))
                     .contains("DEPLOYMENT_HELD", "Of 1 sampled users with rows of the table work_orders")
                     .doesNotContain("table sites");
@@ -167,22 +167,22 @@ class MistypedCommandIT {
             assertThat(runFailingOnCluster(
                             formatDeploy("claims", RULES.replace("auth.parameter", "connection.parameter"))))
                     .contains("rows of the table work_orders", "rows of the table manuals");
-            assertThat(tablet.queryValues(ORDER_COUNT)).containsExactly("2");
+            assertThat(syncClient.queryValues(ORDER_COUNT)).containsExactly("2");
 
             // Larger rows make the check read fewer of them, which is no loss.
             runOnCluster(formatDeploy(
                     "claims",
                     RULES.replace("title,", "upper(title) AS title,")
                             .replace("content", "content || content || content AS content")));
-            tablet.waitForValues(TITLE, "REPLACE PUMP SEAL");
+            syncClient.waitForValues(TITLE, "REPLACE PUMP SEAL");
         }
     }
 
     @Test
     void keepsTheGoodVersionAfterRollbackAndInTheRollbackWindow() throws IOException {
-        try (SdkTablet tablet = deployAndConnect("west")) {
+        try (SdkClient syncClient = deployAndConnect("west")) {
             runOnCluster(formatDeploy("west", RULES.replace("title,", "'bad' AS title,")));
-            tablet.waitForValues(TITLE, "bad");
+            syncClient.waitForValues(TITLE, "bad");
             String corrected = formatDeploy("west", RULES.replace("title,", "upper(title) AS title,"));
             assertThat(runOnCluster(corrected + " --no-wait")).contains("Queued version 3");
             long rollbackSeconds =
@@ -196,38 +196,38 @@ class MistypedCommandIT {
             assertThat(runOnCluster("rules migrate rollback --rule-set west"))
                     .contains("All users return to version 1", "Cancelled the queued deployment of version 3")
                     .doesNotContain("finish");
-            tablet.waitForValues(TITLE, "Replace pump seal");
+            syncClient.waitForValues(TITLE, "Replace pump seal");
             assertThat(runFailingOnCluster("rules migrate finish --rule-set west"))
                     .contains("was rolled back from version=2");
-            assertThat(tablet.queryValues(TITLE)).containsExactly("Replace pump seal");
+            assertThat(syncClient.queryValues(TITLE)).containsExactly("Replace pump seal");
 
             assertThat(runOnCluster(corrected + " --manual")).contains("version 2 is deleted", "Queued version 3");
-            assertThat(tablet.queryValues(TITLE)).containsExactly("Replace pump seal");
+            assertThat(syncClient.queryValues(TITLE)).containsExactly("Replace pump seal");
             String nextStep = getStream("west", 3).at("/migration/nextStep").asText();
             assertThat(runOnCluster(findCommand(nextStep, "rules migrate finish")))
                     .contains("All users move to version 3");
-            tablet.waitForValues(TITLE, "REPLACE PUMP SEAL");
+            syncClient.waitForValues(TITLE, "REPLACE PUMP SEAL");
         }
     }
 
-    private SdkTablet deployAndConnect(String ruleSet) throws IOException {
+    private SdkClient deployAndConnect(String ruleSet) throws IOException {
         cluster.getAdmin().deployRules(ruleSet, RULES);
         waitForStream(ruleSet, 1, stream -> stream.path("checkpointId").asLong() > 0);
-        return connectTablet(ruleSet);
+        return connectClient(ruleSet);
     }
 
-    private SdkTablet connectTablet(String ruleSet) throws IOException {
-        return SdkTablet.start(
-                Files.createTempDirectory(directory, "tablet"),
+    private SdkClient connectClient(String ruleSet) throws IOException {
+        return SdkClient.start(
+                Files.createTempDirectory(directory, "client"),
                 formatSyncUrl(ruleSet),
                 issueToken(ruleSet),
                 "",
-                SdkTablet.Options.HTTP);
+                SdkClient.Options.HTTP);
     }
 
-    private void reconnectTablet(SdkTablet tablet, String ruleSet) {
-        tablet.connect(formatSyncUrl(ruleSet));
-        tablet.waitForCheckpoint();
+    private void reconnectClient(SdkClient syncClient, String ruleSet) {
+        syncClient.connect(formatSyncUrl(ruleSet));
+        syncClient.waitForCheckpoint();
     }
 
     private String formatSyncUrl(String ruleSet) {

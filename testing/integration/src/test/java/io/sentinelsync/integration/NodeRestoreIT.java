@@ -10,13 +10,13 @@ import com.mongodb.client.model.Updates;
 import io.sentinelsync.bench.fault.DiskFaults;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.sdk.FieldOpsExample;
-import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.integration.sdk.SdkClient;
 import io.sentinelsync.localcluster.Descriptors;
 import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.simulator.Fault;
@@ -53,15 +53,15 @@ class NodeRestoreIT extends ExampleClusterFixture {
         writeTitles("open", "closed");
         // The second history's writes must get IDs below the client's position, so that it does not download them.
         requestCheckpoints(200);
-        tablet.waitForValues(TITLE, "closed");
+        syncClient.waitForValues(TITLE, "closed");
         long streamCheckpoint = cluster.getAdmin()
                 .getActiveStream("default")
                 .path("checkpointId")
                 .asLong();
         requestCheckpoints(1);
-        await().atMost(TIMEOUT).pollInSameThread().until(() -> readTabletCheckpoint() > streamCheckpoint);
-        tablet.disconnect();
-        long oldCheckpoint = readTabletCheckpoint();
+        await().atMost(TIMEOUT).pollInSameThread().until(() -> readClientCheckpoint() > streamCheckpoint);
+        syncClient.disconnect();
+        long oldCheckpoint = readClientCheckpoint();
 
         cluster.killNode(FOUNDER);
         Directories.deleteIfExists(cluster.getDataDirectory(FOUNDER));
@@ -70,11 +70,11 @@ class NodeRestoreIT extends ExampleClusterFixture {
         startFounder();
         writeTitles("closed", "open");
         requestCheckpoints(300);
-        tablet.connect(example.getSyncUrl(0));
+        syncClient.connect(example.getSyncUrl(0));
 
-        tablet.expectChecksumMismatch();
-        tablet.waitForValues(TITLE, "open");
-        assertThat(readTabletCheckpoint()).isGreaterThan(oldCheckpoint);
+        syncClient.expectChecksumMismatch();
+        syncClient.waitForValues(TITLE, "open");
+        assertThat(readClientCheckpoint()).isGreaterThan(oldCheckpoint);
     }
 
     @Test
@@ -118,18 +118,18 @@ class NodeRestoreIT extends ExampleClusterFixture {
         assertThat(runOnCluster("cluster take-over")).contains("now owns the source");
         await().atMost(TIMEOUT).pollInSameThread().until(() -> {
             requestCheckpoints(1);
-            return readTabletCheckpoint() > 1L << 53;
+            return readClientCheckpoint() > 1L << 53;
         });
 
         confirmEdit("over HTTP");
-        try (SdkTablet second = example.connectTablet("ana", 0, new SdkTablet.Options("web-socket", "requests"))) {
+        try (SdkClient second = example.connectClient("ana", 0, new SdkClient.Options("web-socket", "requests"))) {
             FieldOpsExample.confirmNotesEdit(second, "first over WebSocket");
             FieldOpsExample.confirmNotesEdit(second, "second over WebSocket");
         }
     }
 
     private boolean hasThreeCopies(JsonNode status) {
-        MetadataSnapshot metadata =
+        MetadataView metadata =
                 MetadataBackup.parseExport(Json.encode(cluster.getAdmin().sendRequest("GET", "/admin/metadata", null)));
         return cluster.isServing(status)
                 && JsonAdminClient.hasRecovered(status)

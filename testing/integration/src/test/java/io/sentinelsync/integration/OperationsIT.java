@@ -80,7 +80,7 @@ class OperationsIT extends ExampleClusterFixture {
     @Test
     void servesHigherCheckpointsAfterLossOfEveryNodeAndSentinel() throws IOException {
         confirmEdit("on the old cluster");
-        long oldCheckpoint = readTabletCheckpoint();
+        long oldCheckpoint = readClientCheckpoint();
         Path export = directory.resolve("metadata.json");
         runOnCluster("metadata export " + export);
         cluster.getDescriptor().nodes().forEach(node -> cluster.killNode(node.id()));
@@ -94,18 +94,18 @@ class OperationsIT extends ExampleClusterFixture {
                 .setNodeCount(1)
                 .setSourceUri(cluster.getDescriptor().sourceUri()))) {
             runCommand("metadata restore %s --directory %s".formatted(export, newDirectory));
-            tablet.connect(
+            syncClient.connect(
                     newCluster.getDescriptor().nodes().get(0).syncUrl(),
                     runCommand("token --user ana --directory " + newDirectory));
 
-            tablet.waitForValues(TITLES, "Replace pump seal");
-            assertThat(readTabletCheckpoint()).isGreaterThan(oldCheckpoint);
+            syncClient.waitForValues(TITLES, "Replace pump seal");
+            assertThat(readClientCheckpoint()).isGreaterThan(oldCheckpoint);
         }
     }
 
     @Test
-    void appliesDeleteOnTabletThatWasOfflineBeyondResumeWindow() {
-        tablet.disconnect();
+    void appliesDeleteOnClientThatWasOfflineBeyondResumeWindow() {
+        syncClient.disconnect();
         long changeCount = cluster.getAdmin()
                 .getActiveStream("default")
                 .at("/counters/changeCount")
@@ -122,9 +122,9 @@ class OperationsIT extends ExampleClusterFixture {
                         TIMEOUT, status -> status.at("/streams/0/checkpointId").asLong() > checkpointId);
         cluster.getAdmin().sendRequest("POST", "/admin/streams/default/expire-history", null);
 
-        tablet.connect(example.getSyncUrl(1));
+        syncClient.connect(example.getSyncUrl(1));
 
-        tablet.waitForValues(TITLES, "Replace pump seal");
+        syncClient.waitForValues(TITLES, "Replace pump seal");
         confirmEdit("after the return");
     }
 }

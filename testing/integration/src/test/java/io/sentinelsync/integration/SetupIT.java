@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.integration.sdk.FieldOpsExample;
-import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.integration.sdk.SdkClient;
 import io.sentinelsync.localcluster.TokenIssuer;
 import java.io.IOException;
 import java.net.URI;
@@ -29,7 +29,7 @@ class SetupIT extends ExampleClusterFixture {
     void separatesRuleSetsOfOneAudienceByClaimAndDescribesEveryMetric() throws Exception {
         String deploy =
                 "rules deploy " + Files.writeString(directory.resolve("rules.yaml"), FieldOpsExample.readRules());
-        // The connected tablet's token lacks the claim.
+        // The connected client's token lacks the claim.
         assertThat(CommandResult.runFailingCommand(deploy
                         + " --audience default --audience mobile --required-claim app_metadata.region=south --directory "
                         + directory))
@@ -43,12 +43,12 @@ class SetupIT extends ExampleClusterFixture {
         assertThat(stream.path("requiredClaim").asText()).isEqualTo("app_metadata.region=south");
 
         String northUrl = example.getSyncUrl(0) + "/rule-sets/north";
-        try (SdkTablet north = SdkTablet.start(
+        try (SdkClient north = SdkClient.start(
                 Files.createDirectory(directory.resolve("north")),
                 northUrl,
                 issueToken("default", "north"),
                 example.getBackendUrl(),
-                SdkTablet.Options.HTTP)) {
+                SdkClient.Options.HTTP)) {
             FieldOpsExample.confirmNotesEdit(north, "north");
         }
         assertThat(requestCheckpoint("", "mobile", "south").statusCode()).isEqualTo(200);

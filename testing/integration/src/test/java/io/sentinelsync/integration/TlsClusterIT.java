@@ -12,11 +12,11 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FreePorts;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.rpc.TlsFiles;
+import io.sentinelsync.rpc.TrafficClass;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +89,7 @@ class TlsClusterIT {
         runCommand("certificates --name first --hosts localhost --output-directory " + directory.resolve("tls"));
         var local = new Address("127.0.0.1", 0);
         var settings = new RpcSettings(local, local, createTlsFiles("tls"), 1);
-        var echo = new RpcMethod<>("test.echo", Lane.CONTROL, Codec.BYTES, Codec.BYTES);
+        var echo = new RpcMethod<>("test.echo", TrafficClass.CONTROL, Codec.BYTES, Codec.BYTES);
         try (Rpc server = Rpc.start(settings);
                 Rpc client = Rpc.start(settings)) {
             server.register(echo, CompletableFuture::completedFuture);
@@ -139,7 +139,7 @@ class TlsClusterIT {
     private boolean callFounder(TlsFiles tls) {
         var local = new Address("localhost", 0);
         var method = new RpcMethod<>(
-                "status.getReport", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(JsonNode.class));
+                "status.getReport", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(JsonNode.class));
         try (Rpc rpc = Rpc.start(new RpcSettings(local, local, tls, 1))) {
             return rpc.call(new Address("localhost", founderPort), method, true, Duration.ofSeconds(30))
                     .handle((report, failure) -> failure == null)

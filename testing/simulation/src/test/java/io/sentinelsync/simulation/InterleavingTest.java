@@ -105,7 +105,7 @@ class InterleavingTest extends ScenarioTestBase {
         long leadingCheckpointId = leadingStream.getProgress().checkpointId();
         if (isLeadingStreamRetired) {
             simulation.streams.remove(leadingStream);
-            simulation.floorCheckpointId = leadingCheckpointId;
+            simulation.checkpointLowerBound = leadingCheckpointId;
         }
 
         restoreBackup(backup);

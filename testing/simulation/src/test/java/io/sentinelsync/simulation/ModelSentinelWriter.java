@@ -79,7 +79,7 @@ final class ModelSentinelWriter {
             loop.scheduleTask(Duration.ofMillis(50), this::failBump);
             return;
         }
-        long minCounter = Math.max(epoch.floor(), lastAcknowledgedCounter);
+        long minCounter = Math.max(epoch.firstCounter(), lastAcknowledgedCounter);
         long nonce = loop.getRandom().nextLong();
         SentinelDocument written = applyBump(epoch, minCounter, nonce, stamps);
         if (written == null) {

@@ -90,7 +90,7 @@ final class PromiseChecker {
         exemptCollections.add(collection);
     }
 
-    /** Returns whether every request is answered and tablets have the source's current documents, with no exemption. */
+    /** Returns whether every request is answered and clients have the source's current documents, with no exemption. */
     boolean hasConverged() {
         return unansweredRequests.isEmpty()
                 && head.state() == StreamState.STREAMING

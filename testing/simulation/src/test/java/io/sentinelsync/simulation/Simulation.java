@@ -52,7 +52,7 @@ final class Simulation {
 
     Duration chunkDelay = Duration.ZERO;
     double messageFaultProbability;
-    long floorCheckpointId;
+    long checkpointLowerBound;
     Defect defect;
 
     Simulation(long seed, Defect defect) {

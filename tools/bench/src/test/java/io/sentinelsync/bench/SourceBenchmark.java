@@ -10,7 +10,7 @@ import com.mongodb.client.model.Updates;
 import io.sentinelsync.bench.access.Target;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Shard;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.load.Backend;
 import io.sentinelsync.bench.load.BackendLoad;
 import io.sentinelsync.bench.load.Scheduler;
@@ -187,7 +187,7 @@ final class SourceBenchmark {
         return index;
     }
 
-    private CollectionFilter createStreamFilter(StreamView view) {
+    private CollectionFilter createStreamFilter(StreamContent view) {
         List<String> names = new ArrayList<>(List.of(PROBES));
         view.getSpec()
                 .collections()
@@ -214,7 +214,7 @@ final class SourceBenchmark {
     }
 
     private void printResults() {
-        Measurements.Snapshot results = measurements.createSnapshot();
+        Measurements.Totals results = measurements.createTotals();
         System.out.println(results.counters());
         results.series().forEach(this::printSeries);
     }

@@ -12,7 +12,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "token", description = "Prints a tablet's JWT for a local cluster.")
+@Command(name = "token", description = "Prints a client's JWT for a local cluster.")
 final class TokenCommand implements Callable<Integer> {
     @Option(
             names = "--directory",

@@ -13,7 +13,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Map;
 
-/** Signs tablets' tokens with a local cluster's key. Thread-safe. */
+/** Signs clients' tokens with a local cluster's key. Thread-safe. */
 public final class TokenIssuer {
     public static final Duration DEFAULT_LIFETIME = Duration.ofHours(12);
 

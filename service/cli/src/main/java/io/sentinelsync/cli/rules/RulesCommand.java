@@ -62,7 +62,7 @@ public final class RulesCommand {
         return printOutcome(result.holdReason(), result.nextStep());
     }
 
-    @Command(name = "delete", description = "Deletes a rule set and frees its storage. Its tablets can no longer sync.")
+    @Command(name = "delete", description = "Deletes a rule set and frees its storage. Its clients can no longer sync.")
     void deleteRuleSet(
             @Mixin AdminOptions admin,
             @Option(names = "--rule-set", paramLabel = "NAME", required = true) String ruleSet)

@@ -67,7 +67,7 @@ final class RulesDeployCommand implements Callable<Integer> {
             description = "Migrates even if the change is small, as --manual, --migrate-over and --retire-after do.")
     private boolean migrates;
 
-    @Option(names = "--manual", description = "Moves no tablet until `rules migrate` says so.")
+    @Option(names = "--manual", description = "Moves no client until `rules migrate` says so.")
     private boolean isManual;
 
     @Option(
@@ -78,7 +78,7 @@ final class RulesDeployCommand implements Callable<Integer> {
     @Option(
             names = "--migrate-over",
             paramLabel = "DURATION",
-            description = "The time to move all tablets. By default 500 move each second.")
+            description = "The time to move all clients. By default 500 move each second.")
     private @Nullable Duration migrationTime;
 
     @Option(

@@ -6,12 +6,12 @@ public record DeletedCheckpoints(long highestId) {
             new MetadataKey<>("deleted-checkpoints", DeletedCheckpoints.class);
 
     /** Returns 0 if no rule set was deleted. */
-    public static long readHighestId(MetadataSnapshot snapshot) {
-        return snapshot.get(KEY).map(DeletedCheckpoints::highestId).orElse(0L);
+    public static long readHighestId(MetadataView metadata) {
+        return metadata.get(KEY).map(DeletedCheckpoints::highestId).orElse(0L);
     }
 
-    public static void raiseHighestId(long checkpointId, MetadataSnapshot snapshot, MetadataChanges changes) {
-        if (checkpointId > readHighestId(snapshot)) {
+    public static void raiseHighestId(long checkpointId, MetadataView metadata, MetadataChanges changes) {
+        if (checkpointId > readHighestId(metadata)) {
             changes.put(KEY, new DeletedCheckpoints(checkpointId));
         }
     }

@@ -10,7 +10,7 @@ import io.sentinelsync.rpc.RpcError;
  * A set of stored formats, wire formats and RPC methods. A release supports every level up to {@link #LATEST}. The
  * cluster's level never decreases, and every node of the cluster supports it.
  *
- * <p>A writer uses a format only if {@link MetadataSnapshot#isEnabled} returns true for the format's level. A reader
+ * <p>A writer uses a format only if {@link MetadataView#isEnabled} returns true for the format's level. A reader
  * accepts every format that it knows without checking the level, because its copy of the metadata can be older than the
  * writer's. For the same reason, a replicated state machine must not read the level while it applies an entry.
  */

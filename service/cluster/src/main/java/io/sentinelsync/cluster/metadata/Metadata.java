@@ -16,23 +16,23 @@ public interface Metadata {
     }
 
     /** Returns the local copy without blocking. It may be stale, but is at least as new as the start of this node. */
-    MetadataSnapshot getSnapshot();
+    MetadataView getView();
 
-    /** Returns a snapshot that includes every update committed before the call. Concurrent calls share one read. */
-    CompletableFuture<MetadataSnapshot> readLatest();
+    /** Returns a view that includes every update committed before the call. Concurrent calls share one read. */
+    CompletableFuture<MetadataView> readLatest();
 
     /**
-     * Commits the changes that {@code updater} derives from a snapshot, exactly once and only if no other update came
-     * between; otherwise calls it again with a newer snapshot. Completes with a snapshot that includes the changes, or
+     * Commits the changes that {@code updater} derives from a view, exactly once and only if no other update came
+     * between; otherwise calls it again with a newer view. Completes with a view that includes the changes, or
      * with the exception of {@code updater}, which must not block. An update with no changes is a linearizable read.
      */
-    CompletableFuture<MetadataSnapshot> update(BiConsumer<MetadataSnapshot, MetadataChanges> updater);
+    CompletableFuture<MetadataView> update(BiConsumer<MetadataView, MetadataChanges> updater);
 
     /**
-     * Calls {@code listener} with the current snapshot and then with newer ones, possibly skipping versions. All
+     * Calls {@code listener} with the current view and then with newer ones, possibly skipping versions. All
      * listeners of a node share one thread, so hand slow work to another executor.
      */
-    Subscription subscribe(Consumer<MetadataSnapshot> listener);
+    Subscription subscribe(Consumer<MetadataView> listener);
 
     /** Returns the random ID that the cluster drew when it was founded, or 0 until this node has joined. */
     long getClusterId();

@@ -22,17 +22,17 @@ public final class MetadataBackup {
 
     private MetadataBackup() {}
 
-    public static Bytes exportMetadata(MetadataSnapshot snapshot) {
+    public static Bytes exportMetadata(MetadataView metadata) {
         SortedMap<String, JsonNode> records = new TreeMap<>();
-        snapshot.computeChangesSince(MetadataSnapshot.EMPTY)
+        metadata.computeChangesSince(MetadataView.EMPTY)
                 .getWrites()
                 .forEach((name, json) -> records.put(name, Json.decode(json, JsonNode.class)));
         // Dictionaries have fragments of users' rows, and a restored stream trains new ones.
-        records.keySet().removeAll(snapshot.listNames(RowDictionary.TABLE));
-        return Json.encode(new Document(FORMAT_VERSION, snapshot.getVersion(), records));
+        records.keySet().removeAll(metadata.listNames(RowDictionary.TABLE));
+        return Json.encode(new Document(FORMAT_VERSION, metadata.getVersion(), records));
     }
 
-    public static MetadataSnapshot parseExport(Bytes json) {
+    public static MetadataView parseExport(Bytes json) {
         Document document = Json.decode(json, Document.class);
         if (document == null || document.records() == null) {
             throw new ServiceException(
@@ -46,16 +46,15 @@ public final class MetadataBackup {
         }
         var changes = new MetadataChanges();
         document.records().forEach((name, value) -> changes.getWrites().put(name, Json.encode(value)));
-        return MetadataSnapshot.EMPTY.applyChanges(document.version(), changes);
+        return MetadataView.EMPTY.applyChanges(document.version(), changes);
     }
 
     /**
      * Adds to {@code changes} each rule set of {@code backup} that {@code current} lacks, at its active version, and
-     * returns their names. Streams get new IDs, because tablets hold the old IDs' history. Nodes and placement describe
+     * returns their names. Streams get new IDs, because clients hold the old IDs' history. Nodes and placement describe
      * the old machines and are not restored. For use inside {@link Metadata#update}.
      */
-    public static List<String> restoreRuleSets(
-            MetadataSnapshot backup, MetadataSnapshot current, MetadataChanges changes) {
+    public static List<String> restoreRuleSets(MetadataView backup, MetadataView current, MetadataChanges changes) {
         List<String> restoredNames = new ArrayList<>();
         for (RuleSetRecord ruleSet : backup.list(RuleSetRecord.TABLE)) {
             if (current.get(RuleSetRecord.TABLE.getKey(ruleSet.name())).isPresent()) {
@@ -80,7 +79,7 @@ public final class MetadataBackup {
                             null,
                             0,
                             0,
-                            Math.max(ruleSet.floorCheckpointId(), DeletedCheckpoints.readHighestId(current))));
+                            Math.max(ruleSet.checkpointLowerBound(), DeletedCheckpoints.readHighestId(current))));
             restoredNames.add(ruleSet.name());
         }
         return restoredNames;

@@ -32,7 +32,7 @@ public final class MetadataChanges {
     }
 
     /** Adds to each record that this update replaces the fields that it has in {@code base} and its type lacks. */
-    void preserveUnknownFields(MetadataSnapshot base) {
+    void preserveUnknownFields(MetadataView base) {
         for (MetadataKey<?> key : putKeys) {
             base.getJson(key)
                     .ifPresent(stored -> writes.computeIfPresent(

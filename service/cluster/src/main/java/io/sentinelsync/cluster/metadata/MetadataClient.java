@@ -64,7 +64,7 @@ final class MetadataClient {
         return callLeader(MetadataProtocol.WATCH, getCopyId());
     }
 
-    CompletableFuture<Boolean> submitCommand(MetadataCommand command) {
+    CompletableFuture<Boolean> submitCommand(MetadataLogCommand command) {
         return callLeader(
                 MetadataProtocol.SUBMIT, new MetadataProtocol.Submission(getCopyId(), command.encodeCommand()));
     }
@@ -124,10 +124,10 @@ final class MetadataClient {
      * node's cluster then still exists, because it has a voter outside the other, and this node must wait for it.
      */
     private boolean isAccidentalFounder(Address address, MetadataProtocol.Location location) {
-        MetadataSnapshot snapshot = copy.get().snapshot();
-        return snapshot.list(NodeRecord.TABLE).stream()
+        MetadataView metadata = copy.get().view();
+        return metadata.list(NodeRecord.TABLE).stream()
                         .anyMatch(node -> node.address().equals(address))
-                && snapshot.get(MetadataPlacement.KEY)
+                && metadata.get(MetadataPlacement.KEY)
                         .filter(placement -> !location.voters().containsAll(placement.members()))
                         .isPresent();
     }

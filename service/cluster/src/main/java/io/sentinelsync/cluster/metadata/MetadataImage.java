@@ -6,13 +6,13 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 
 /**
- * A snapshot with the identity of its history, as a node stores it.
+ * A view with the identity of its history, as a node stores it.
  *
  * @param clusterId the random ID of the cluster's first command; 0 before it
- * @param commandId the random ID of the command that produced the snapshot
+ * @param commandId the random ID of the command that produced the view
  */
-record MetadataImage(long clusterId, long commandId, MetadataSnapshot snapshot) {
-    static final MetadataImage EMPTY = new MetadataImage(0, 0, MetadataSnapshot.EMPTY);
+record MetadataImage(long clusterId, long commandId, MetadataView view) {
+    static final MetadataImage EMPTY = new MetadataImage(0, 0, MetadataView.EMPTY);
 
     /**
      * The difference between two images. A {@code baseCommandId} of 0 stands for the empty image.
@@ -48,9 +48,8 @@ record MetadataImage(long clusterId, long commandId, MetadataSnapshot snapshot) 
 
     Delta computeDelta(MetadataImage base) {
         MetadataChanges changes =
-                base.commandId == commandId ? new MetadataChanges() : snapshot.computeChangesSince(base.snapshot);
-        return new Delta(
-                snapshot.getFeatureLevel(), clusterId, base.commandId, commandId, snapshot.getVersion(), changes);
+                base.commandId == commandId ? new MetadataChanges() : view.computeChangesSince(base.view);
+        return new Delta(view.getFeatureLevel(), clusterId, base.commandId, commandId, view.getVersion(), changes);
     }
 
     MetadataImage applyDelta(Delta delta) {
@@ -62,7 +61,7 @@ record MetadataImage(long clusterId, long commandId, MetadataSnapshot snapshot) 
                 "baseCommandId=%s differs from commandId=%s",
                 delta.baseCommandId,
                 commandId);
-        MetadataSnapshot base = delta.baseCommandId == 0 ? MetadataSnapshot.EMPTY : snapshot;
+        MetadataView base = delta.baseCommandId == 0 ? MetadataView.EMPTY : view;
         return new MetadataImage(delta.clusterId, delta.commandId, base.applyChanges(delta.version, delta.changes));
     }
 }

@@ -6,8 +6,8 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import java.util.List;
 
 /** The calls from any node to the metadata leader. */
@@ -40,22 +40,22 @@ final class MetadataProtocol {
     private static final Codec<CopyId> COPY_ID = new Codec<>(CopyId::writeTo, CopyId::readFrom);
 
     static final RpcMethod<CopyId, Location> LOCATE =
-            new RpcMethod<>("metadata.locate", Lane.CONTROL, COPY_ID, Codec.ofJson(Location.class));
+            new RpcMethod<>("metadata.locate", TrafficClass.CONTROL, COPY_ID, Codec.ofJson(Location.class));
 
     /** Answers true as soon as the leader's image differs from the copy, or false after a short wait. */
     static final RpcMethod<CopyId, Boolean> WATCH =
-            new RpcMethod<>("metadata.watch", Lane.CONTROL, COPY_ID, RpcMethod.ACKNOWLEDGEMENT);
+            new RpcMethod<>("metadata.watch", TrafficClass.CONTROL, COPY_ID, RpcMethod.ACKNOWLEDGEMENT);
 
     static final RpcMethod<CopyId, MetadataImage.Delta> READ = new RpcMethod<>(
             "metadata.read",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             COPY_ID,
             new Codec<>(MetadataImage.Delta::writeTo, MetadataImage.Delta::readFrom));
 
     /** Answers false if the command lost its compare-and-set. */
     static final RpcMethod<Submission, Boolean> SUBMIT = new RpcMethod<>(
             "metadata.submit",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             new Codec<>(Submission::writeTo, Submission::readFrom),
             RpcMethod.ACKNOWLEDGEMENT);
 

@@ -27,7 +27,7 @@ final class MetadataServer {
 
     private static final long WATCH_MILLIS = 400;
 
-    /** Barriers after the last command cannot be purged, so an empty command follows this many. */
+    /** No-op entries after the last command cannot be purged, so an empty command follows this many. */
     private static final int MAX_UNPURGEABLE_ENTRIES = 50_000;
 
     private final RaftHost host;
@@ -90,11 +90,11 @@ final class MetadataServer {
 
     private CompletableFuture<MetadataImage.Delta> readDelta(MetadataProtocol.CopyId copy) {
         Voter leader = getLeader(copy);
-        return leader.log.commitBarrier().thenApply(index -> {
+        return leader.log.commitNoOp().thenApply(index -> {
             MetadataImage.Delta delta = leader.state.computeDelta(copy.commandId());
             if (index - Math.max(delta.version(), lastPaddingIndex.get()) > MAX_UNPURGEABLE_ENTRIES) {
                 lastPaddingIndex.set(index);
-                Futures.ignoreResult(leader.log.append(new MetadataCommand.Update(
+                Futures.ignoreResult(leader.log.append(new MetadataLogCommand.Update(
                                 MetadataClient.generateCommandId(), delta.version(), new MetadataChanges())
                         .encodeCommand()));
             }

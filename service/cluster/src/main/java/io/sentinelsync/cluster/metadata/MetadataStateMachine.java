@@ -57,32 +57,32 @@ final class MetadataStateMachine implements LogStateMachine {
 
     @Override
     public Bytes apply(long index, Bytes entry) {
-        MetadataCommand command = MetadataCommand.decodeCommand(entry);
+        MetadataLogCommand command = MetadataLogCommand.decodeCommand(entry);
         if (recentCommandIds.contains(command.id())) {
             return ACCEPTED;
         }
         MetadataChanges changes;
-        if (command instanceof MetadataCommand.Update update) {
+        if (command instanceof MetadataLogCommand.Update update) {
             if (lastUpdateVersion > update.baseVersion()) {
                 return Bytes.EMPTY;
             }
             lastUpdateVersion = index;
             changes = update.changes();
         } else {
-            changes = ((MetadataCommand.Append) command).computeChanges(image.snapshot(), index);
+            changes = ((MetadataLogCommand.Append) command).computeChanges(image.view(), index);
         }
         recentCommandIds.add(command.id());
         if (recentCommandIds.size() > RECENT_COMMAND_COUNT) {
             recentCommandIds.remove(recentCommandIds.iterator().next());
         }
         long clusterId = image.clusterId() == 0 ? command.id() : image.clusterId();
-        publishImage(new MetadataImage(clusterId, command.id(), image.snapshot().applyChanges(index, changes)));
+        publishImage(new MetadataImage(clusterId, command.id(), image.view().applyChanges(index, changes)));
         return ACCEPTED;
     }
 
     @Override
     public long flush() {
-        if (flushedVersion != image.snapshot().getVersion()) {
+        if (flushedVersion != image.view().getVersion()) {
             try {
                 flushedVersion = writeState(file);
             } catch (IOException e) {
@@ -93,12 +93,12 @@ final class MetadataStateMachine implements LogStateMachine {
     }
 
     @Override
-    public long writeSnapshot(Path directory) throws IOException {
+    public long writeRaftSnapshot(Path directory) throws IOException {
         return writeState(directory.resolve("state"));
     }
 
     @Override
-    public void installSnapshot(Path directory) throws IOException {
+    public void installRaftSnapshot(Path directory) throws IOException {
         DurableFiles.writeFile(file, Bytes.wrap(Files.readAllBytes(directory.resolve("state"))));
         loadState();
     }
@@ -116,13 +116,13 @@ final class MetadataStateMachine implements LogStateMachine {
 
     private long writeState(Path target) throws IOException {
         new MetadataFile(image, lastUpdateVersion, List.copyOf(recentCommandIds)).writeFile(target);
-        return image.snapshot().getVersion();
+        return image.view().getVersion();
     }
 
     private void loadState() throws IOException {
         MetadataFile stored = MetadataFile.readFile(file);
         lastUpdateVersion = stored.lastUpdateVersion();
-        flushedVersion = stored.image().snapshot().getVersion();
+        flushedVersion = stored.image().view().getVersion();
         recentCommandIds.clear();
         recentCommandIds.addAll(stored.recentCommandIds());
         publishImage(stored.image());

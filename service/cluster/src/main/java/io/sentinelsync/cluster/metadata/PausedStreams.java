@@ -11,7 +11,7 @@ public record PausedStreams(List<StreamId> streamIds) {
         streamIds = List.copyOf(streamIds);
     }
 
-    public static boolean isPaused(MetadataSnapshot metadata, StreamId streamId) {
+    public static boolean isPaused(MetadataView metadata, StreamId streamId) {
         return metadata.get(KEY)
                 .filter(paused -> paused.streamIds().contains(streamId))
                 .isPresent();
@@ -19,7 +19,7 @@ public record PausedStreams(List<StreamId> streamIds) {
 
     /** Pauses or resumes {@code streamId}, and forgets the streams that no longer exist. */
     public static void setPaused(
-            MetadataSnapshot metadata, MetadataChanges changes, StreamId streamId, boolean shouldPause) {
+            MetadataView metadata, MetadataChanges changes, StreamId streamId, boolean shouldPause) {
         changes.put(
                 KEY,
                 new PausedStreams(metadata.list(StreamRecord.TABLE).stream()

@@ -47,7 +47,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     private final Consumer<Throwable> onFatalError;
     private final MetadataClient client;
     private final MetadataServer server;
-    private final CoalescedRead<MetadataSnapshot> reads = new CoalescedRead<>(this::refreshCopy);
+    private final CoalescedRead<MetadataView> reads = new CoalescedRead<>(this::refreshCopy);
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final ExecutorService listenerExecutor = createCoalescingExecutor("metadata-listeners");
     private final ExecutorService diskExecutor = createCoalescingExecutor("metadata-disk");
@@ -70,15 +70,15 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         this.onFatalError = onFatalError;
         copyFile = directory.resolve("copy");
         copy = MetadataFile.readFile(copyFile).image();
-        rpc.setRequiredFeatureLevel(() -> getSnapshot().getFeatureLevel().value());
+        rpc.setRequiredFeatureLevel(() -> getView().getFeatureLevel().value());
         client = new MetadataClient(rpc, () -> copy, this::recordReportedVoters);
         server = new MetadataServer(rpc, host, directory.resolve("state"), this::listVoters);
-        host.addWitness(
-                groupId -> groupId == MetadataPlacement.GROUP_ID ? getSnapshot().getVersion() : 0);
+        host.addSeenIndexSource(
+                groupId -> groupId == MetadataPlacement.GROUP_ID ? getView().getVersion() : 0);
         Iterables.concat(founders, listVoters()).forEach(member -> client.addCandidate(member.address()));
         // A local copy proves that the cluster exists, so this node must not found one.
         if (copy.clusterId() != 0) {
-            followPlacement(copy.snapshot());
+            followPlacement(copy.view());
         } else if (founders.stream().anyMatch(member -> member.id().equals(nodeId))) {
             server.openLog(founders, true);
         } else if (host.listStoredGroups().contains(MetadataPlacement.GROUP_ID)) {
@@ -109,7 +109,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
 
     /** Adds {@code records} to the history {@code table}, which keeps its latest {@code maxCount} records. */
     public <T> CompletableFuture<?> appendHistory(MetadataTable<T> table, List<T> records, int maxCount) {
-        return client.submitCommand(new MetadataCommand.Append(
+        return client.submitCommand(new MetadataLogCommand.Append(
                 MetadataClient.generateCommandId(),
                 table.prefix(),
                 maxCount,
@@ -117,22 +117,22 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     }
 
     @Override
-    public MetadataSnapshot getSnapshot() {
-        return copy.snapshot();
+    public MetadataView getView() {
+        return copy.view();
     }
 
     @Override
-    public CompletableFuture<MetadataSnapshot> readLatest() {
+    public CompletableFuture<MetadataView> readLatest() {
         return reads.readValue();
     }
 
     @Override
-    public CompletableFuture<MetadataSnapshot> update(BiConsumer<MetadataSnapshot, MetadataChanges> updater) {
+    public CompletableFuture<MetadataView> update(BiConsumer<MetadataView, MetadataChanges> updater) {
         return attemptUpdate(updater, CONFLICT_BACKOFF.initial());
     }
 
     @Override
-    public Subscription subscribe(Consumer<MetadataSnapshot> consumer) {
+    public Subscription subscribe(Consumer<MetadataView> consumer) {
         var listener = new Listener(consumer);
         listeners.add(listener);
         listenerExecutor.execute(this::notifyListeners);
@@ -148,8 +148,8 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         Uninterruptibles.awaitTerminationUninterruptibly(diskExecutor);
     }
 
-    private CompletableFuture<MetadataSnapshot> attemptUpdate(
-            BiConsumer<MetadataSnapshot, MetadataChanges> updater, Duration maxDelay) {
+    private CompletableFuture<MetadataView> attemptUpdate(
+            BiConsumer<MetadataView, MetadataChanges> updater, Duration maxDelay) {
         return readLatest().thenCompose(base -> {
             var changes = new MetadataChanges();
             updater.accept(base, changes);
@@ -159,7 +159,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
             if (effective.isEmpty()) {
                 return completedFuture(base);
             }
-            return client.submitCommand(new MetadataCommand.Update(
+            return client.submitCommand(new MetadataLogCommand.Update(
                             MetadataClient.generateCommandId(), base.getVersion(), effective))
                     .thenCompose(accepted -> accepted
                             ? readLatest()
@@ -175,9 +175,8 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     private void followLeader() {
         if (!client.isClosed()) {
             Futures.onCompletion(
-                    client.awaitChange()
-                            .thenCompose(changed -> changed ? readLatest() : completedFuture(getSnapshot())),
-                    (snapshot, failure) -> {
+                    client.awaitChange().thenCompose(changed -> changed ? readLatest() : completedFuture(getView())),
+                    (metadata, failure) -> {
                         lacksLeader = failure != null;
                         if (failure == null) {
                             reportedVoters = List.of();
@@ -185,7 +184,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
                             ServiceException cause = ServiceException.from(failure);
                             LOG.warn("{}: {}", cause.getCode(), cause.getMessage());
                             // Every voter in this copy may have been replaced since it was written.
-                            getSnapshot().list(NodeRecord.TABLE).forEach(node -> client.addCandidate(node.address()));
+                            getView().list(NodeRecord.TABLE).forEach(node -> client.addCandidate(node.address()));
                             diskExecutor.execute(this::storeCopy);
                         }
                         followLeader();
@@ -193,7 +192,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         }
     }
 
-    private CompletableFuture<MetadataSnapshot> refreshCopy() {
+    private CompletableFuture<MetadataView> refreshCopy() {
         return client.readDelta().thenApply(delta -> {
             if (delta.commandId() != copy.commandId()) {
                 MetadataImage refreshed = copy.applyDelta(delta);
@@ -202,7 +201,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
                 listenerExecutor.execute(this::notifyListeners);
                 diskExecutor.execute(this::storeCopy);
             }
-            return copy.snapshot();
+            return copy.view();
         });
     }
 
@@ -212,7 +211,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
             if (image.clusterId() != 0) {
                 new MetadataFile(image, 0, List.of()).writeFile(copyFile);
             }
-            followPlacement(image.snapshot());
+            followPlacement(image.view());
         } catch (IOException | RuntimeException e) {
             onFatalError.accept(new ServiceException(ClusterError.DISK_FAILED, """
                     Cannot store the metadata beside %s: %s. The node stops. \
@@ -221,8 +220,8 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         }
     }
 
-    private void followPlacement(MetadataSnapshot snapshot) throws IOException {
-        Optional<MetadataPlacement> placement = snapshot.get(MetadataPlacement.KEY);
+    private void followPlacement(MetadataView metadata) throws IOException {
+        Optional<MetadataPlacement> placement = metadata.get(MetadataPlacement.KEY);
         List<Member> reported = reportedVoters;
         if (placement.isPresent() && placement.get().hasMember(nodeId)) {
             server.openLog(placement.get().members(), false);
@@ -241,14 +240,14 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     }
 
     private List<Member> listVoters() {
-        return getSnapshot()
+        return getView()
                 .get(MetadataPlacement.KEY)
                 .map(MetadataPlacement::members)
                 .orElse(List.of());
     }
 
     private void notifyListeners() {
-        listeners.forEach(listener -> listener.deliverSnapshot(getSnapshot()));
+        listeners.forEach(listener -> listener.deliverView(getView()));
     }
 
     /** Returns a single thread for one repeated task that reads the latest state, so one queued run suffices. */
@@ -264,20 +263,20 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     }
 
     private static final class Listener {
-        private final Consumer<MetadataSnapshot> consumer;
-        private @Nullable MetadataSnapshot delivered;
+        private final Consumer<MetadataView> consumer;
+        private @Nullable MetadataView delivered;
 
-        Listener(Consumer<MetadataSnapshot> consumer) {
+        Listener(Consumer<MetadataView> consumer) {
             this.consumer = consumer;
         }
 
-        void deliverSnapshot(MetadataSnapshot snapshot) {
-            if (snapshot != delivered) {
-                delivered = snapshot;
+        void deliverView(MetadataView metadata) {
+            if (metadata != delivered) {
+                delivered = metadata;
                 try {
-                    consumer.accept(snapshot);
+                    consumer.accept(metadata);
                 } catch (RuntimeException e) {
-                    LOG.error("A metadata listener failed at version={}", snapshot.getVersion(), e);
+                    LOG.error("A metadata listener failed at version={}", metadata.getVersion(), e);
                 }
             }
         }

@@ -26,21 +26,21 @@ public record RowDictionary(StreamId streamId, int id, String table, String cont
         return TABLE.getKey(streamId + "-" + Integer.toHexString(id));
     }
 
-    public static List<RowDictionary> listDictionaries(MetadataSnapshot snapshot, StreamId streamId) {
-        return snapshot.list(TABLE).stream()
+    public static List<RowDictionary> listDictionaries(MetadataView metadata, StreamId streamId) {
+        return metadata.list(TABLE).stream()
                 .filter(dictionary -> dictionary.streamId.equals(streamId))
                 .toList();
     }
 
     /** Adds to {@code changes} the removal of each dictionary and each {@link Loss} whose stream has been deleted. */
-    public static void removeUnusedDictionaries(MetadataSnapshot snapshot, MetadataChanges changes) {
-        for (RowDictionary dictionary : snapshot.list(TABLE)) {
-            if (snapshot.get(StreamRecord.TABLE.getKey(dictionary.streamId)).isEmpty()) {
+    public static void removeUnusedDictionaries(MetadataView metadata, MetadataChanges changes) {
+        for (RowDictionary dictionary : metadata.list(TABLE)) {
+            if (metadata.get(StreamRecord.TABLE.getKey(dictionary.streamId)).isEmpty()) {
                 changes.remove(createKey(dictionary.streamId, dictionary.id));
             }
         }
-        for (Loss loss : snapshot.list(Loss.TABLE)) {
-            if (snapshot.get(StreamRecord.TABLE.getKey(loss.streamId)).isEmpty()) {
+        for (Loss loss : metadata.list(Loss.TABLE)) {
+            if (metadata.get(StreamRecord.TABLE.getKey(loss.streamId)).isEmpty()) {
                 changes.remove(Loss.TABLE.getKey(loss.streamId));
             }
         }

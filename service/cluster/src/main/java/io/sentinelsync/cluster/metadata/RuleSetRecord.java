@@ -6,11 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes the tablets of a rule set to its streams.
+ * Routes the clients of a rule set to its streams.
  *
  * @param candidatePermille the share of users now routed to {@code candidateStream}
  * @param highestPermille the highest share ever routed to {@code candidateStream}
- * @param floorCheckpointId the final checkpoint ID of the last retired stream (I7)
+ * @param checkpointLowerBound the final checkpoint ID of the last retired stream (I7)
  */
 public record RuleSetRecord(
         String name,
@@ -19,7 +19,7 @@ public record RuleSetRecord(
         @Nullable StreamId candidateStream,
         int candidatePermille,
         int highestPermille,
-        long floorCheckpointId) {
+        @JsonProperty("floorCheckpointId") long checkpointLowerBound) {
     public static final MetadataTable<RuleSetRecord> TABLE = new MetadataTable<>("rule-sets", RuleSetRecord.class);
 
     public static final int ALL_USERS_PERMILLE = 1000;
@@ -35,7 +35,7 @@ public record RuleSetRecord(
                 : List.of(activeStream);
     }
 
-    public RuleSetRecord withFloorAtLeast(long checkpointId) {
+    public RuleSetRecord withLowerBoundAtLeast(long checkpointId) {
         return new RuleSetRecord(
                 name,
                 tokenPolicy,
@@ -43,7 +43,7 @@ public record RuleSetRecord(
                 candidateStream,
                 candidatePermille,
                 highestPermille,
-                Math.max(floorCheckpointId, checkpointId));
+                Math.max(checkpointLowerBound, checkpointId));
     }
 
     private static boolean isInShare(long userKey, int permille) {

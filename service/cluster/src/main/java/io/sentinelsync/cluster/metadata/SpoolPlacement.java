@@ -27,7 +27,7 @@ public record SpoolPlacement(List<Member> members, List<NodeId> leavingMembers) 
         return listTargetVoters().stream().limit(READER_COUNT).map(Member::id).toList();
     }
 
-    public static SpoolPlacement readFrom(MetadataSnapshot metadata) {
+    public static SpoolPlacement readFrom(MetadataView metadata) {
         return metadata.get(KEY).orElse(EMPTY);
     }
 

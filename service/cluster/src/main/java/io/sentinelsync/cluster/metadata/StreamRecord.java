@@ -50,8 +50,8 @@ public record StreamRecord(
     }
 
     /** Returns the stream that has a revision with {@code rulesId}. */
-    public static Optional<StreamRecord> findByRulesId(MetadataSnapshot snapshot, StreamId rulesId) {
-        return snapshot.list(TABLE).stream()
+    public static Optional<StreamRecord> findByRulesId(MetadataView metadata, StreamId rulesId) {
+        return metadata.list(TABLE).stream()
                 .filter(stream -> stream.findRules(rulesId).isPresent())
                 .findFirst();
     }

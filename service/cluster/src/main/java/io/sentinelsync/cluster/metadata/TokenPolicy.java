@@ -80,11 +80,11 @@ public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim
     }
 
     /** Throws unless every node can enforce this policy and a token for another rule set does not satisfy it too. */
-    public void checkAssignable(MetadataSnapshot snapshot, String ruleSet) {
+    public void checkAssignable(MetadataView metadata, String ruleSet) {
         checkArgument(
-                !needsLevel2() || snapshot.isEnabled(FeatureLevel.LEVEL_2),
+                !needsLevel2() || metadata.isEnabled(FeatureLevel.LEVEL_2),
                 "Several audiences or a required claim need feature level 2. Remedy: upgrade every node first.");
-        for (RuleSetRecord other : snapshot.list(RuleSetRecord.TABLE)) {
+        for (RuleSetRecord other : metadata.list(RuleSetRecord.TABLE)) {
             TokenPolicy otherPolicy = other.tokenPolicy();
             boolean hasOwnClaim = requiredClaim != null
                     && otherPolicy.requiredClaim != null

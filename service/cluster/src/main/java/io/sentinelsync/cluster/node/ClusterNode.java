@@ -8,7 +8,7 @@ import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
@@ -20,7 +20,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
-import io.sentinelsync.raft.ClusterAdvisor;
+import io.sentinelsync.raft.ClusterStateProvider;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.rpc.Rpc;
@@ -60,8 +60,9 @@ public final class ClusterNode implements AutoCloseable {
         this.meters = meters;
         List<Member> founders = FoundingGuard.prepareStart(settings);
         isRejoining = !founders.equals(settings.founders());
-        var advisor = new MetadataAdvisor();
-        raftHost = RaftHost.start(settings.nodeId(), settings.getRaftDirectory(), rpc, advisor, fatalError::complete);
+        var stateProvider = new MetadataStateProvider();
+        raftHost = RaftHost.start(
+                settings.nodeId(), settings.getRaftDirectory(), rpc, stateProvider, fatalError::complete);
         try {
             metadata = new ReplicatedMetadata(
                     settings.nodeId(), settings.getMetadataDirectory(), founders, rpc, raftHost, fatalError::complete);
@@ -73,10 +74,10 @@ public final class ClusterNode implements AutoCloseable {
                     "Cannot read dataDirectory=%s: %s".formatted(settings.dataDirectory(), e),
                     e);
         }
-        advisor.snapshot = metadata::getSnapshot;
+        stateProvider.view = metadata::getView;
         liveness = new HeartbeatLiveness(
                 settings, rpc, metadata, new FoundingGuard(settings, rpc.getAddress(), metadata, fatalError::complete));
-        advisor.liveness = liveness;
+        stateProvider.liveness = liveness;
         eventLog = new MetadataEventLog(settings.nodeId(), metadata, meters);
         client = new ClusterClient(settings.nodeId(), rpc, metadata, liveness);
         placement = new PlacementController(client, raftHost, eventLog, liveness::getHealth, settings.settleTime());
@@ -149,7 +150,7 @@ public final class ClusterNode implements AutoCloseable {
         while (!registered) {
             try {
                 awaitResult(metadata.update(
-                        (snapshot, changes) -> Membership.registerNode(settings, rpc.getAddress(), snapshot, changes)));
+                        (view, changes) -> Membership.registerNode(settings, rpc.getAddress(), view, changes)));
                 registered = true;
             } catch (ServiceException e) {
                 if (!ServiceException.hasCode(e, ClusterError.METADATA_UNAVAILABLE)
@@ -163,8 +164,8 @@ public final class ClusterNode implements AutoCloseable {
         }
         // Services that start before the other founders have registered would place all data on fewer nodes at first.
         var foundersRegistered = new CompletableFuture<Boolean>();
-        Metadata.Subscription subscription = metadata.subscribe(snapshot -> {
-            if (snapshot.list(NodeRecord.TABLE).stream().noneMatch(NodeRecord::awaitsRegistration)) {
+        Metadata.Subscription subscription = metadata.subscribe(view -> {
+            if (view.list(NodeRecord.TABLE).stream().noneMatch(NodeRecord::awaitsRegistration)) {
                 foundersRegistered.complete(true);
             }
         });
@@ -200,21 +201,21 @@ public final class ClusterNode implements AutoCloseable {
         meters.gauge(
                 "sentinelsync.cluster.feature.level",
                 metadata,
-                source -> source.getSnapshot().getFeatureLevel().value());
+                source -> source.getView().getFeatureLevel().value());
         meters.gauge(
                 "sentinelsync.cluster.metadata.version",
                 metadata,
-                source -> source.getSnapshot().getVersion());
+                source -> source.getView().getVersion());
         meters.gauge(
                 "sentinelsync.cluster.nodes.unreachable",
                 metadata,
-                source -> source.getSnapshot().list(NodeRecord.TABLE).stream()
+                source -> source.getView().list(NodeRecord.TABLE).stream()
                         .filter(node -> !liveness.isAlive(node.id()))
                         .count());
     }
 
-    private static final class MetadataAdvisor implements ClusterAdvisor {
-        private volatile Supplier<MetadataSnapshot> snapshot = () -> MetadataSnapshot.EMPTY;
+    private static final class MetadataStateProvider implements ClusterStateProvider {
+        private volatile Supplier<MetadataView> view = () -> MetadataView.EMPTY;
         private volatile Liveness liveness = nodeId -> true;
 
         @Override
@@ -223,15 +224,15 @@ public final class ClusterNode implements AutoCloseable {
         }
 
         @Override
-        public List<Member> listWitnesses() {
-            return snapshot.get().list(NodeRecord.TABLE).stream()
+        public List<Member> listObservers() {
+            return view.get().list(NodeRecord.TABLE).stream()
                     .map(NodeRecord::toMember)
                     .toList();
         }
 
         @Override
         public boolean isNewGroup(long groupId) {
-            return snapshot.get()
+            return view.get()
                     .get(StreamPlacement.TABLE.getKey(new StreamId(groupId)))
                     .filter(group -> !group.foundingMembers().isEmpty())
                     .isPresent();

@@ -7,7 +7,7 @@ import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
@@ -33,8 +33,8 @@ final class FeatureLevelController implements AutoCloseable {
     }
 
     /** Adds the due change, if there is one, to {@code changes}. Returns whether it raises the cluster's level. */
-    static boolean planStep(NodeId nodeId, boolean isCoordinator, MetadataSnapshot snapshot, MetadataChanges changes) {
-        NodeRecord self = snapshot.get(NodeRecord.TABLE.getKey(nodeId)).orElse(null);
+    static boolean planStep(NodeId nodeId, boolean isCoordinator, MetadataView metadata, MetadataChanges changes) {
+        NodeRecord self = metadata.get(NodeRecord.TABLE.getKey(nodeId)).orElse(null);
         if (self == null) {
             return false;
         }
@@ -44,11 +44,11 @@ final class FeatureLevelController implements AutoCloseable {
             return false;
         }
         // Unreachable nodes count too, because they can return with the release that they last ran.
-        var commonLevel = new FeatureLevel(snapshot.list(NodeRecord.TABLE).stream()
+        var commonLevel = new FeatureLevel(metadata.list(NodeRecord.TABLE).stream()
                 .mapToInt(node -> node.supportedFeatureLevel().value())
                 .min()
                 .orElseThrow());
-        if (!isCoordinator || snapshot.isEnabled(commonLevel)) {
+        if (!isCoordinator || metadata.isEnabled(commonLevel)) {
             return false;
         }
         changes.put(FeatureLevel.KEY, commonLevel);
@@ -65,16 +65,16 @@ final class FeatureLevelController implements AutoCloseable {
         planStep(
                 cluster.nodeId(),
                 cluster.metadata().isCoordinator(),
-                cluster.metadata().getSnapshot(),
+                cluster.metadata().getView(),
                 preview);
         if (!preview.isEmpty() && runningUpdate.isDone()) {
             var raisesLevel = new AtomicBoolean();
             runningUpdate = cluster.metadata()
-                    .update((snapshot, changes) -> raisesLevel.set(
-                            planStep(cluster.nodeId(), cluster.metadata().isCoordinator(), snapshot, changes)))
-                    .thenAccept(snapshot -> {
+                    .update((metadata, changes) -> raisesLevel.set(
+                            planStep(cluster.nodeId(), cluster.metadata().isCoordinator(), metadata, changes)))
+                    .thenAccept(metadata -> {
                         if (raisesLevel.get()) {
-                            recordRaise(snapshot.getFeatureLevel());
+                            recordRaise(metadata.getFeatureLevel());
                         }
                     });
         }

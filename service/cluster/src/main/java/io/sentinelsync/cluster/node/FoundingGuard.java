@@ -93,7 +93,7 @@ final class FoundingGuard {
     }
 
     private void checkFounding(Address sender, boolean isFromCoordinator, List<Member> foreignVoters) {
-        List<NodeRecord> nodes = metadata.getSnapshot().list(NodeRecord.TABLE);
+        List<NodeRecord> nodes = metadata.getView().list(NodeRecord.TABLE);
         if (nodes.stream().anyMatch(node -> node.address().equals(sender))) {
             // The sender is a member of this cluster that has started with another cluster's disk.
             return;
@@ -101,7 +101,7 @@ final class FoundingGuard {
         // Without rule sets, this cluster has nothing that an operator or a client would miss.
         if (foreignVoters.contains(self)
                 && foreignVoters.stream().anyMatch(voter -> voter.address().equals(sender))
-                && metadata.getSnapshot().list(RuleSetRecord.TABLE).isEmpty()) {
+                && metadata.getView().list(RuleSetRecord.TABLE).isEmpty()) {
             List<Member> contacts =
                     foreignVoters.stream().filter(voter -> !voter.equals(self)).toList();
             Path file = getMarkerFile(settings);

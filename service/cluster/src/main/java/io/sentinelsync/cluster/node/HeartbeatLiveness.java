@@ -16,9 +16,9 @@ import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
 
     private static final RpcMethod<Heartbeat, Boolean> HEARTBEAT = new RpcMethod<>(
             "cluster.heartbeat",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             new Codec<>(
                     (heartbeat, writer) -> writer.writeLong(heartbeat.clusterId())
                             .writeString(heartbeat.senderAddress())
@@ -84,7 +84,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         Peer peer = peers.get(nodeId);
         return peer != null
                 ? peer.alive
-                : metadata.getSnapshot()
+                : metadata.getView()
                         .get(NodeRecord.TABLE.getKey(nodeId))
                         .filter(node -> !node.failed())
                         .isPresent();
@@ -93,7 +93,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     @Override
     public boolean awaitsInboundTraffic() {
         return !hasReceivedHeartbeat
-                && metadata.getSnapshot().list(NodeRecord.TABLE).stream()
+                && metadata.getView().list(NodeRecord.TABLE).stream()
                         .anyMatch(node -> !node.id().equals(settings.nodeId()) && isAlive(node.id()));
     }
 
@@ -112,7 +112,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
 
     private void sendHeartbeats() {
         tickCount++;
-        List<NodeRecord> nodes = metadata.getSnapshot().list(NodeRecord.TABLE);
+        List<NodeRecord> nodes = metadata.getView().list(NodeRecord.TABLE);
         peers.keySet().retainAll(Set.copyOf(Lists.transform(nodes, NodeRecord::id)));
         var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString(), metadata.isCoordinator());
         callNodes(

@@ -8,7 +8,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -25,11 +25,12 @@ public final class Membership {
     private Membership() {}
 
     /** Drains, reactivates or starts to remove a node. The placement controllers do the rest. */
-    public static CompletableFuture<MetadataSnapshot> setLifecycle(
+    public static CompletableFuture<MetadataView> setLifecycle(
             Metadata metadata, NodeId nodeId, NodeLifecycle lifecycle) {
-        return metadata.update((snapshot, changes) -> {
-            List<NodeRecord> nodes = snapshot.list(NodeRecord.TABLE);
-            NodeRecord node = snapshot.get(NodeRecord.TABLE.getKey(nodeId))
+        return metadata.update((metadataView, changes) -> {
+            List<NodeRecord> nodes = metadataView.list(NodeRecord.TABLE);
+            NodeRecord node = metadataView
+                    .get(NodeRecord.TABLE.getKey(nodeId))
                     .orElseThrow(() -> new ServiceException(
                             ClusterError.NODE_NOT_FOUND,
                             "nodeId=%s is not one of %s.".formatted(nodeId, Lists.transform(nodes, NodeRecord::id))));
@@ -56,8 +57,8 @@ public final class Membership {
 
     /** Adds or refreshes the record of a starting node. The cluster's first registration also records the founders. */
     static void registerNode(
-            ClusterSettings settings, Address address, MetadataSnapshot snapshot, MetadataChanges changes) {
-        if (snapshot.get(MetadataPlacement.KEY).isEmpty()) {
+            ClusterSettings settings, Address address, MetadataView metadataView, MetadataChanges changes) {
+        if (metadataView.get(MetadataPlacement.KEY).isEmpty()) {
             if (!settings.founders().contains(new Member(settings.nodeId(), address))) {
                 throw new ServiceException(ClusterError.METADATA_UNAVAILABLE, "No founder has registered yet.");
             }
@@ -70,7 +71,7 @@ public final class Membership {
             }
         }
         var record = NodeRecord.createActive(settings.nodeId(), address, settings.zone(), settings.roles());
-        for (NodeRecord existing : snapshot.list(NodeRecord.TABLE)) {
+        for (NodeRecord existing : metadataView.list(NodeRecord.TABLE)) {
             boolean isSameId = existing.id().equals(settings.nodeId());
             if (isSameId != existing.address().equals(address)) {
                 throw new ServiceException(ClusterError.NODE_ID_CONFLICT, """
@@ -84,17 +85,17 @@ public final class Membership {
                 record = existing.lifecycle() == NodeLifecycle.REMOVING
                         ? existing.withSupportedFeatureLevel(FeatureLevel.LATEST)
                         : record.withLifecycle(existing.lifecycle()).withFailed(existing.failed());
-                if (!existing.awaitsRegistration() && snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
-                    record = record.withRestartSequence(computeNextRestartSequence(snapshot));
+                if (!existing.awaitsRegistration() && metadataView.isEnabled(FeatureLevel.LEVEL_3)) {
+                    record = record.withRestartSequence(computeNextRestartSequence(metadataView));
                 }
             }
         }
         changes.put(NodeRecord.TABLE.getKey(record.id()), record);
     }
 
-    private static long computeNextRestartSequence(MetadataSnapshot snapshot) {
+    private static long computeNextRestartSequence(MetadataView metadataView) {
         return 1
-                + snapshot.list(NodeRecord.TABLE).stream()
+                + metadataView.list(NodeRecord.TABLE).stream()
                         .mapToLong(NodeRecord::restartSequence)
                         .max()
                         .orElse(0);

@@ -10,7 +10,7 @@ import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.NodeId;
@@ -61,9 +61,9 @@ final class GroupReconciler {
                 .build();
     }
 
-    void reconcileGroups(MetadataSnapshot snapshot) {
+    void reconcileGroups(MetadataView metadata) {
         runningSteps.values().removeIf(CompletableFuture::isDone);
-        snapshot.get(MetadataPlacement.KEY)
+        metadata.get(MetadataPlacement.KEY)
                 .ifPresent(placement -> startStep(
                         MetadataPlacement.GROUP_ID,
                         log -> reconcileVoters(
@@ -72,7 +72,7 @@ final class GroupReconciler {
                                         placement,
                                         new MetadataPlacement(placement.listTargetVoters(), List.of()))
                                 .orElse(NOTHING)));
-        for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
+        for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
             startStep(placement.streamId().value(), log -> reconcileStream(log, placement));
         }
     }
@@ -143,12 +143,13 @@ final class GroupReconciler {
         if (placement.equals(settled) && Set.copyOf(voters).equals(Set.copyOf(target))) {
             return Optional.empty();
         }
-        // The barrier proves that no later leader has changed the voters, before the leaving members delete their logs.
+        // The no-op entry proves that no later leader has changed the voters, before the leaving members delete their
+        // logs.
         return Optional.of(runIfCurrent(
                 key,
                 placement,
                 () -> log.setMembers(target)
-                        .thenCompose(changed -> log.commitBarrier())
+                        .thenCompose(changed -> log.commitNoOp())
                         .thenCompose(index -> replaceRecord(key, placement, settled))));
     }
 
@@ -160,9 +161,9 @@ final class GroupReconciler {
                         latest -> latest.get(key).equals(Optional.of(placement)) ? step.get() : completedFuture(null));
     }
 
-    private <P> CompletableFuture<MetadataSnapshot> replaceRecord(MetadataKey<P> key, P expected, P replacement) {
-        return cluster.metadata().update((snapshot, changes) -> {
-            if (snapshot.get(key).equals(Optional.of(expected))) {
+    private <P> CompletableFuture<MetadataView> replaceRecord(MetadataKey<P> key, P expected, P replacement) {
+        return cluster.metadata().update((metadata, changes) -> {
+            if (metadata.get(key).equals(Optional.of(expected))) {
                 changes.put(key, replacement);
             }
         });
@@ -170,7 +171,7 @@ final class GroupReconciler {
 
     private boolean acceptsPlacement(NodeId nodeId) {
         return cluster.metadata()
-                .getSnapshot()
+                .getView()
                 .get(NodeRecord.TABLE.getKey(nodeId))
                 .filter(NodeRecord::acceptsPlacement)
                 .isPresent();

@@ -7,7 +7,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
@@ -48,7 +48,7 @@ public final class PlacementController implements AutoCloseable {
         this.events = events;
         this.health = health;
         reconciler = new GroupReconciler(cluster, raftHost, events, health, settleTime);
-        subscription = cluster.metadata().subscribe(snapshot -> executor.execute(this::runStep));
+        subscription = cluster.metadata().subscribe(metadata -> executor.execute(this::runStep));
         PeriodicTasks.scheduleTask(executor, this::runStep, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -60,11 +60,11 @@ public final class PlacementController implements AutoCloseable {
 
     private void runStep() {
         try {
-            MetadataSnapshot snapshot = cluster.metadata().getSnapshot();
-            reconciler.reconcileGroups(snapshot);
+            MetadataView metadata = cluster.metadata().getView();
+            reconciler.reconcileGroups(metadata);
             if (cluster.metadata().isCoordinator() && runningUpdate.isDone()) {
                 var preview = new MetadataChanges();
-                PlacementPlanner.planStep(snapshot, health, preview);
+                PlacementPlanner.planStep(metadata, health, preview);
                 if (!preview.isEmpty()) {
                     runningUpdate = commitPlan();
                 }
@@ -77,11 +77,11 @@ public final class PlacementController implements AutoCloseable {
     private CompletableFuture<?> commitPlan() {
         List<PlacementPlanner.Event> planned = new ArrayList<>();
         return cluster.metadata()
-                .update((snapshot, changes) -> {
+                .update((metadata, changes) -> {
                     planned.clear();
                     // A deposed coordinator's view of the nodes' health may come from its own isolation.
                     if (cluster.metadata().isCoordinator()) {
-                        planned.addAll(PlacementPlanner.planStep(snapshot, health, changes));
+                        planned.addAll(PlacementPlanner.planStep(metadata, health, changes));
                     }
                 })
                 .thenRun(() ->

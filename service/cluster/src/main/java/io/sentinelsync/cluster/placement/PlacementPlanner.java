@@ -8,7 +8,7 @@ import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -35,25 +35,24 @@ final class PlacementPlanner {
     private static final int REPLICATOR_GROUP_SIZE = 3;
     private static final int METADATA_GROUP_SIZE = 5;
 
-    private final MetadataSnapshot snapshot;
+    private final MetadataView metadata;
     private final Function<NodeId, NodeHealth> health;
     private final MetadataChanges changes;
     private final Map<NodeId, NodeRecord> nodes;
     private final List<Event> events = new ArrayList<>();
 
-    private PlacementPlanner(MetadataSnapshot snapshot, Function<NodeId, NodeHealth> health, MetadataChanges changes) {
-        this.snapshot = snapshot;
+    private PlacementPlanner(MetadataView metadata, Function<NodeId, NodeHealth> health, MetadataChanges changes) {
+        this.metadata = metadata;
         this.health = health;
         this.changes = changes;
-        nodes = Maps.uniqueIndex(snapshot.list(NodeRecord.TABLE), NodeRecord::id);
+        nodes = Maps.uniqueIndex(metadata.list(NodeRecord.TABLE), NodeRecord::id);
     }
 
     /** Adds the step to {@code changes}, which stay empty once the placement is as intended, and returns its events. */
-    static List<Event> planStep(
-            MetadataSnapshot snapshot, Function<NodeId, NodeHealth> health, MetadataChanges changes) {
-        var planner = new PlacementPlanner(snapshot, health, changes);
+    static List<Event> planStep(MetadataView metadata, Function<NodeId, NodeHealth> health, MetadataChanges changes) {
+        var planner = new PlacementPlanner(metadata, health, changes);
         planner.nodes.values().forEach(planner::planNode);
-        snapshot.get(MetadataPlacement.KEY).ifPresent(planner::planMetadataGroup);
+        metadata.get(MetadataPlacement.KEY).ifPresent(planner::planMetadataGroup);
         planner.planReplicatorGroups();
         return planner.events;
     }
@@ -61,10 +60,10 @@ final class PlacementPlanner {
     private void planNode(NodeRecord node) {
         MetadataKey<NodeRecord> key = NodeRecord.TABLE.getKey(node.id());
         boolean isInUse = node.hasRole(Role.STORAGE)
-                || SpoolPlacement.readFrom(snapshot).hasMember(node.id())
+                || SpoolPlacement.readFrom(metadata).hasMember(node.id())
                 || Stream.<GroupPlacement>concat(
-                                snapshot.list(StreamPlacement.TABLE).stream(),
-                                snapshot.get(MetadataPlacement.KEY).stream())
+                                metadata.list(StreamPlacement.TABLE).stream(),
+                                metadata.get(MetadataPlacement.KEY).stream())
                         .anyMatch(group -> group.hasMember(node.id()));
         if (node.lifecycle() == NodeLifecycle.REMOVING && !isInUse) {
             changes.remove(key);
@@ -92,7 +91,7 @@ final class PlacementPlanner {
     /** Spools and the members of streams compete for the same nodes, so one planner counts both. */
     private void planReplicatorGroups() {
         // A leaving spool can hand nothing over if its node is unreachable or has stopped being a replicator.
-        SpoolPlacement spools = SpoolPlacement.readFrom(snapshot)
+        SpoolPlacement spools = SpoolPlacement.readFrom(metadata)
                 .dropLeavingMembers(id -> !health.apply(id).isReachable()
                         || !nodes.containsKey(id)
                         || !nodes.get(id).hasRole(Role.REPLICATOR));
@@ -104,10 +103,10 @@ final class PlacementPlanner {
                 REPLICATOR_GROUP_SIZE,
                 Stream.<GroupPlacement>concat(streams.stream(), Stream.of(spools))
                         .toList());
-        if (snapshot.get(SpoolPlacement.KEY).isPresent()) {
+        if (metadata.get(SpoolPlacement.KEY).isPresent()) {
             spools = planSingleGroup(spools, planner)
                     .map(plan -> new SpoolPlacement(plan.members(), plan.leavingMembers()))
-                    .orElse(SpoolPlacement.readFrom(snapshot));
+                    .orElse(SpoolPlacement.readFrom(metadata));
             putIfChanged(SpoolPlacement.KEY, spools);
         }
         planStreamGroups(streams, planner);
@@ -129,10 +128,10 @@ final class PlacementPlanner {
 
     /** Removes the placements and dictionaries of deleted streams, and returns the other placements. */
     private List<StreamPlacement> removeOrphanedPlacements() {
-        RowDictionary.removeUnusedDictionaries(snapshot, changes);
+        RowDictionary.removeUnusedDictionaries(metadata, changes);
         List<StreamPlacement> placements = new ArrayList<>();
-        for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
-            if (snapshot.get(StreamRecord.TABLE.getKey(placement.streamId())).isPresent()) {
+        for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
+            if (metadata.get(StreamRecord.TABLE.getKey(placement.streamId())).isPresent()) {
                 placements.add(placement);
             } else {
                 changes.remove(StreamPlacement.TABLE.getKey(placement.streamId()));
@@ -144,8 +143,8 @@ final class PlacementPlanner {
     /** Updates {@code placements} in place. */
     private void planStreamGroups(List<StreamPlacement> placements, MemberPlanner planner) {
         placements.replaceAll(placement -> detectLostQuorum(placement).withMembers(planner.repairGroup(placement)));
-        for (StreamRecord stream : snapshot.list(StreamRecord.TABLE)) {
-            if (snapshot.get(StreamPlacement.TABLE.getKey(stream.id())).isEmpty()) {
+        for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
+            if (metadata.get(StreamPlacement.TABLE.getKey(stream.id())).isEmpty()) {
                 List<Member> founders = planner.repairGroup(new MemberPlanner.Plan(List.of(), List.of()))
                         .members();
                 if (!founders.isEmpty()) {
@@ -195,7 +194,7 @@ final class PlacementPlanner {
             List<NodeId> active = preferMatching(
                     voters, id -> nodes.containsKey(id) && nodes.get(id).acceptsPlacement());
             Predicate<NodeId> isStable = id -> health.apply(id) == NodeHealth.STABLE;
-            boolean isNew = snapshot.get(StreamPlacement.TABLE.getKey(placement.streamId()))
+            boolean isNew = metadata.get(StreamPlacement.TABLE.getKey(placement.streamId()))
                     .isEmpty();
             // A briefly unreachable node stays preferred: moving its streams twice would cost a second interruption.
             if (!isNew && active.contains(placement.preferredLeader())) {
@@ -225,7 +224,7 @@ final class PlacementPlanner {
     }
 
     private <T> void putIfChanged(MetadataKey<T> key, T value) {
-        if (!snapshot.get(key).equals(Optional.of(value))) {
+        if (!metadata.get(key).equals(Optional.of(value))) {
             changes.put(key, value);
         }
     }

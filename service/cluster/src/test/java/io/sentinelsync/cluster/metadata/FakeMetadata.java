@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 
 /** Metadata in memory, shared by all nodes of a test. */
 public final class FakeMetadata implements Metadata {
-    private final List<Consumer<MetadataSnapshot>> listeners = new CopyOnWriteArrayList<>();
-    private volatile MetadataSnapshot latest;
+    private final List<Consumer<MetadataView>> listeners = new CopyOnWriteArrayList<>();
+    private volatile MetadataView latest;
 
-    /** If set, the local copy that {@link #getSnapshot} returns. */
-    public volatile MetadataSnapshot staleCopy;
+    /** If set, the local copy that {@link #getView} returns. */
+    public volatile MetadataView staleCopy;
 
     public FakeMetadata() {
         this(FeatureLevel.LATEST);
@@ -22,22 +22,21 @@ public final class FakeMetadata implements Metadata {
     public FakeMetadata(FeatureLevel level) {
         var changes = new MetadataChanges();
         changes.put(FeatureLevel.KEY, level);
-        latest = MetadataSnapshot.EMPTY.applyChanges(0, changes);
+        latest = MetadataView.EMPTY.applyChanges(0, changes);
     }
 
     @Override
-    public MetadataSnapshot getSnapshot() {
+    public MetadataView getView() {
         return Objects.requireNonNullElse(staleCopy, latest);
     }
 
     @Override
-    public CompletableFuture<MetadataSnapshot> readLatest() {
+    public CompletableFuture<MetadataView> readLatest() {
         return CompletableFuture.completedFuture(latest);
     }
 
     @Override
-    public synchronized CompletableFuture<MetadataSnapshot> update(
-            BiConsumer<MetadataSnapshot, MetadataChanges> updater) {
+    public synchronized CompletableFuture<MetadataView> update(BiConsumer<MetadataView, MetadataChanges> updater) {
         var changes = new MetadataChanges();
         updater.accept(latest, changes);
         latest = latest.applyChanges(latest.getVersion() + 1, changes);
@@ -46,7 +45,7 @@ public final class FakeMetadata implements Metadata {
     }
 
     @Override
-    public synchronized Subscription subscribe(Consumer<MetadataSnapshot> listener) {
+    public synchronized Subscription subscribe(Consumer<MetadataView> listener) {
         listeners.add(listener);
         listener.accept(latest);
         return () -> listeners.remove(listener);

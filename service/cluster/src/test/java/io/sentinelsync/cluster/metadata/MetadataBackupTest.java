@@ -15,20 +15,20 @@ class MetadataBackupTest {
         records.put(StreamRecord.TABLE.getKey(oldId), new StreamRecord(oldId, "field", 4, "streams: é\n", true));
         records.put(
                 RuleSetRecord.TABLE.getKey("field"),
-                new RuleSetRecord("field", TokenPolicy.ofAudience("tablets"), oldId, new StreamId(8), 100, 100, 99));
-        MetadataSnapshot backup = MetadataBackup.parseExport(
-                MetadataBackup.exportMetadata(MetadataSnapshot.EMPTY.applyChanges(5, records)));
+                new RuleSetRecord("field", TokenPolicy.ofAudience("clients"), oldId, new StreamId(8), 100, 100, 99));
+        MetadataView backup =
+                MetadataBackup.parseExport(MetadataBackup.exportMetadata(MetadataView.EMPTY.applyChanges(5, records)));
 
         var changes = new MetadataChanges();
-        assertThat(MetadataBackup.restoreRuleSets(backup, MetadataSnapshot.EMPTY, changes))
+        assertThat(MetadataBackup.restoreRuleSets(backup, MetadataView.EMPTY, changes))
                 .containsExactly("field");
-        MetadataSnapshot restored = MetadataSnapshot.EMPTY.applyChanges(1, changes);
+        MetadataView restored = MetadataView.EMPTY.applyChanges(1, changes);
         StreamId newId = restored.list(StreamRecord.TABLE).get(0).id();
         assertThat(newId).isNotEqualTo(oldId);
         assertThat(restored.list(StreamRecord.TABLE))
                 .containsExactly(new StreamRecord(newId, "field", 4, "streams: é\n", false));
         assertThat(restored.list(RuleSetRecord.TABLE))
-                .containsExactly(new RuleSetRecord("field", TokenPolicy.ofAudience("tablets"), newId, null, 0, 0, 99));
+                .containsExactly(new RuleSetRecord("field", TokenPolicy.ofAudience("clients"), newId, null, 0, 0, 99));
         assertThat(MetadataBackup.restoreRuleSets(backup, restored, new MetadataChanges()))
                 .isEmpty();
     }

@@ -20,10 +20,10 @@ class MetadataStateMachineTest {
     @Test
     void updateConflictsWithUpdatesButNotWithHistoryRecords() throws IOException {
         MetadataStateMachine state = openState("state");
-        state.apply(1, new MetadataCommand.Append(11, "events", 10, List.of(Json.encode("event"))).encodeCommand());
+        state.apply(1, new MetadataLogCommand.Append(11, "events", 10, List.of(Json.encode("event"))).encodeCommand());
         assertThat(state.apply(2, encodeUpdate(12, 0, "first"))).isEqualTo(MetadataStateMachine.ACCEPTED);
         assertThat(state.apply(3, encodeUpdate(13, 1, "stale"))).isNotEqualTo(MetadataStateMachine.ACCEPTED);
-        assertThat(state.getImage().snapshot().get(KEY)).contains("first");
+        assertThat(state.getImage().view().get(KEY)).contains("first");
     }
 
     @Test
@@ -31,11 +31,11 @@ class MetadataStateMachineTest {
         MetadataStateMachine leader = openState("leader");
         leader.apply(1, encodeUpdate(11, 0, "first"));
         leader.apply(2, encodeUpdate(12, 1, "second"));
-        leader.writeSnapshot(directory.resolve("snapshot"));
+        leader.writeRaftSnapshot(directory.resolve("snapshot"));
         MetadataStateMachine follower = openState("follower");
-        follower.installSnapshot(directory.resolve("snapshot"));
+        follower.installRaftSnapshot(directory.resolve("snapshot"));
         assertThat(follower.apply(3, encodeUpdate(11, 0, "first"))).isEqualTo(MetadataStateMachine.ACCEPTED);
-        assertThat(follower.getImage().snapshot().get(KEY)).contains("second");
+        assertThat(follower.getImage().view().get(KEY)).contains("second");
     }
 
     @Test
@@ -57,6 +57,6 @@ class MetadataStateMachineTest {
     private static Bytes encodeUpdate(long id, long baseVersion, String value) {
         var changes = new MetadataChanges();
         changes.put(KEY, value);
-        return new MetadataCommand.Update(id, baseVersion, changes).encodeCommand();
+        return new MetadataLogCommand.Update(id, baseVersion, changes).encodeCommand();
     }
 }

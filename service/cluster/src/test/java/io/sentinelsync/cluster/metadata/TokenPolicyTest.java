@@ -48,21 +48,21 @@ class TokenPolicyTest {
     void sharesAudienceOnlyIfBothRuleSetsHaveOwnClaim() {
         var south = new TokenPolicy(List.of("mobile"), "region=south");
 
-        south.checkAssignable(createSnapshot(NORTH), "south");
-        NORTH.checkAssignable(createSnapshot(NORTH), "north");
-        assertThatThrownBy(() -> NORTH.checkAssignable(createSnapshot(NORTH), "south"))
+        south.checkAssignable(createView(NORTH), "south");
+        NORTH.checkAssignable(createView(NORTH), "north");
+        assertThatThrownBy(() -> NORTH.checkAssignable(createView(NORTH), "south"))
                 .hasMessageContaining("belongs to ruleSet=north");
-        assertThatThrownBy(() -> TokenPolicy.ofAudience("mobile").checkAssignable(createSnapshot(NORTH), "south"))
+        assertThatThrownBy(() -> TokenPolicy.ofAudience("mobile").checkAssignable(createView(NORTH), "south"))
                 .hasMessageContaining("audience=mobile belongs to ruleSet=north");
-        assertThatThrownBy(() -> south.checkAssignable(createSnapshot(TokenPolicy.ofAudience("mobile")), "south"))
+        assertThatThrownBy(() -> south.checkAssignable(createView(TokenPolicy.ofAudience("mobile")), "south"))
                 .hasMessageContaining("audience=mobile belongs to ruleSet=north");
     }
 
     @Test
     void refusesPolicyThatNodeAtLevel1CannotRead() {
-        TokenPolicy.ofAudience("web").checkAssignable(MetadataSnapshot.EMPTY, "north");
+        TokenPolicy.ofAudience("web").checkAssignable(MetadataView.EMPTY, "north");
 
-        assertThatThrownBy(() -> NORTH.checkAssignable(MetadataSnapshot.EMPTY, "north"))
+        assertThatThrownBy(() -> NORTH.checkAssignable(MetadataView.EMPTY, "north"))
                 .hasMessageContaining("feature level 2");
     }
 
@@ -70,10 +70,10 @@ class TokenPolicyTest {
         return new RuleSetRecord("north", policy, new StreamId(1), null, 0, 0, 0);
     }
 
-    private static MetadataSnapshot createSnapshot(TokenPolicy northPolicy) {
+    private static MetadataView createView(TokenPolicy northPolicy) {
         var changes = new MetadataChanges();
         changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_2);
         changes.put(RuleSetRecord.TABLE.getKey("north"), createRecord(northPolicy));
-        return MetadataSnapshot.EMPTY.applyChanges(1, changes);
+        return MetadataView.EMPTY.applyChanges(1, changes);
     }
 }

@@ -10,7 +10,7 @@ import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.CoreError;
@@ -63,7 +63,7 @@ class ClusterNodeTest {
             assertThat(cluster.getNode(coordinator)
                             .getClient()
                             .metadata()
-                            .getSnapshot()
+                            .getView()
                             .get(COUNTER))
                     .contains(61);
             await().until(() -> runningNode.getClient().liveness().isAlive(stoppedId));
@@ -78,7 +78,7 @@ class ClusterNodeTest {
             cluster.getNode(gateway)
                     .getClient()
                     .metadata()
-                    .subscribe(snapshot -> snapshot.get(COUNTER).ifPresent(notifiedValue::set));
+                    .subscribe(metadataView -> metadataView.get(COUNTER).ifPresent(notifiedValue::set));
             incrementCounter(cluster.getNode(0)).join();
             await().until(() -> notifiedValue.get() == 1);
             for (int number = 1; number <= 700; number++) {
@@ -249,26 +249,25 @@ class ClusterNodeTest {
     private static CompletableFuture<Integer> incrementCounter(ClusterNode node) {
         return node.getClient()
                 .metadata()
-                .update((snapshot, changes) ->
-                        changes.put(COUNTER, snapshot.get(COUNTER).orElse(0) + 1))
-                .thenApply(snapshot -> snapshot.get(COUNTER).orElseThrow());
+                .update((metadataView, changes) ->
+                        changes.put(COUNTER, metadataView.get(COUNTER).orElse(0) + 1))
+                .thenApply(metadataView -> metadataView.get(COUNTER).orElseThrow());
     }
 
     /** Waits until every copy has the value and every voter has applied it. */
     private static void awaitCounter(TestCluster cluster, int expected) {
         await().atMost(TestCluster.TIMEOUT)
                 .untilAsserted(() -> assertThat(cluster.listNodes()).allSatisfy(node -> {
-                    MetadataSnapshot snapshot = node.getClient().metadata().getSnapshot();
-                    assertThat(snapshot.get(COUNTER)).contains(expected);
+                    MetadataView metadataView = node.getClient().metadata().getView();
+                    assertThat(metadataView.get(COUNTER)).contains(expected);
                     node.getRaftHost()
                             .findLog(MetadataPlacement.GROUP_ID)
-                            .ifPresent(log ->
-                                    assertThat(log.getAppliedIndex()).isGreaterThanOrEqualTo(snapshot.getVersion()));
+                            .ifPresent(log -> assertThat(log.getAppliedIndex())
+                                    .isGreaterThanOrEqualTo(metadataView.getVersion()));
                 }));
     }
 
     private static List<String> listMessages(ClusterNode node) {
-        return Lists.transform(
-                node.getClient().metadata().getSnapshot().list(ClusterEvent.TABLE), ClusterEvent::message);
+        return Lists.transform(node.getClient().metadata().getView().list(ClusterEvent.TABLE), ClusterEvent::message);
     }
 }

@@ -10,7 +10,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.Address;
@@ -67,14 +67,14 @@ class FeatureLevelTest {
         var key = new MetadataKey<>("sample", Sample.class);
         try (TestCluster cluster = TestCluster.start(directory, 1)) {
             Metadata metadata = cluster.getNode(0).getClient().metadata();
-            assertThat(metadata.getSnapshot().getFeatureLevel()).isEqualTo(FeatureLevel.LATEST);
-            metadata.update((snapshot, changes) -> changes.put(rawKey, parseJson("""
+            assertThat(metadata.getView().getFeatureLevel()).isEqualTo(FeatureLevel.LATEST);
+            metadata.update((metadataView, changes) -> changes.put(rawKey, parseJson("""
                     {"count": 1, "added": [1], "nested": {"id": 1, "added": 2},
                      "items": [{"id": 1, "added": 3}, {"id": 2, "added": 4}]}
                     """)))
                     .join();
 
-            MetadataSnapshot updated = metadata.update((snapshot, changes) ->
+            MetadataView updated = metadata.update((metadataView, changes) ->
                             changes.put(key, new Sample(2, new Item(5), List.of(new Item(2), new Item(3)))))
                     .join();
 
@@ -92,7 +92,7 @@ class FeatureLevelTest {
             cluster.getNode(0)
                     .getClient()
                     .metadata()
-                    .update((snapshot, changes) -> changes.put(FeatureLevel.KEY, NEXT_LEVEL))
+                    .update((metadataView, changes) -> changes.put(FeatureLevel.KEY, NEXT_LEVEL))
                     .join();
             await().atMost(TestCluster.TIMEOUT)
                     .until(() -> Files.readAllBytes(cluster.getDataDirectory(0).resolve("metadata/copy"))[Long.BYTES]
@@ -109,7 +109,7 @@ class FeatureLevelTest {
             cluster.getNode(0)
                     .getClient()
                     .metadata()
-                    .update((snapshot, changes) -> changes.put(FeatureLevel.KEY, NEXT_LEVEL))
+                    .update((metadataView, changes) -> changes.put(FeatureLevel.KEY, NEXT_LEVEL))
                     .join();
 
             assertThatThrownBy(cluster::addNode).matches(FeatureLevelTest::isRefusal);
@@ -127,12 +127,11 @@ class FeatureLevelTest {
         return ServiceException.hasCode(failure, RpcError.FEATURE_LEVEL_UNSUPPORTED);
     }
 
-    private MetadataSnapshot runStep(boolean isCoordinator, NodeRecord... nodes) {
+    private MetadataView runStep(boolean isCoordinator, NodeRecord... nodes) {
         var changes = new MetadataChanges();
         List.of(nodes).forEach(node -> changes.put(NodeRecord.TABLE.getKey(node.id()), node));
-        FeatureLevelController.planStep(
-                self.id(), isCoordinator, MetadataSnapshot.EMPTY.applyChanges(1, changes), changes);
-        return MetadataSnapshot.EMPTY.applyChanges(2, changes);
+        FeatureLevelController.planStep(self.id(), isCoordinator, MetadataView.EMPTY.applyChanges(1, changes), changes);
+        return MetadataView.EMPTY.applyChanges(2, changes);
     }
 
     private static NodeRecord createNode(String name) {

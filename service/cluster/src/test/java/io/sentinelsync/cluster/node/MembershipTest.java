@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
@@ -20,13 +20,13 @@ class MembershipTest {
     private final List<Member> founders = Stream.of("a", "b", "c")
             .map(name -> new Member(new NodeId(name), new Address(name, 1)))
             .toList();
-    private MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
+    private MetadataView metadata = MetadataView.EMPTY;
 
     @Test
     void numbersRestartsButNotFirstStarts() {
         IntStream.of(0, 1, 2, 1, 0).forEach(this::registerNode);
 
-        assertThat(snapshot.list(NodeRecord.TABLE))
+        assertThat(metadata.list(NodeRecord.TABLE))
                 .extracting(NodeRecord::restartSequence)
                 .containsExactly(2L, 1L, 0L);
     }
@@ -36,11 +36,11 @@ class MembershipTest {
         registerNode(0);
         var changes = new MetadataChanges();
         changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_2);
-        snapshot = snapshot.applyChanges(snapshot.getVersion() + 1, changes);
+        metadata = metadata.applyChanges(metadata.getVersion() + 1, changes);
 
         registerNode(0);
 
-        assertThat(snapshot.list(NodeRecord.TABLE))
+        assertThat(metadata.list(NodeRecord.TABLE))
                 .extracting(NodeRecord::restartSequence)
                 .containsOnly(0L);
     }
@@ -51,8 +51,8 @@ class MembershipTest {
         Membership.registerNode(
                 ClusterSettings.createDefault(member.id(), Path.of("unused"), founders),
                 member.address(),
-                snapshot,
+                metadata,
                 changes);
-        snapshot = snapshot.applyChanges(snapshot.getVersion() + 1, changes);
+        metadata = metadata.applyChanges(metadata.getVersion() + 1, changes);
     }
 }

@@ -64,12 +64,13 @@ class PlacementControllerTest {
             MetadataKey<NodeRecord> founderKey = NodeRecord.TABLE.getKey("n0");
             Membership.setLifecycle(metadata, new NodeId("n0"), NodeLifecycle.REMOVING)
                     .join();
-            metadata.update((snapshot, changes) -> changes.put(
-                            founderKey, snapshot.get(founderKey).orElseThrow().withoutRole(Role.STORAGE)))
+            metadata.update((metadataView, changes) -> changes.put(
+                            founderKey,
+                            metadataView.get(founderKey).orElseThrow().withoutRole(Role.STORAGE)))
                     .join();
             awaitMembers(cluster, 1, 2, 3);
             await().atMost(TestCluster.TIMEOUT)
-                    .until(() -> metadata.getSnapshot().get(founderKey).isEmpty()
+                    .until(() -> metadata.getView().get(founderKey).isEmpty()
                             && cluster.getNode(0)
                                     .getRaftHost()
                                     .listStoredGroups()
@@ -85,11 +86,8 @@ class PlacementControllerTest {
             cluster.stopNodes(0);
             followPlacements(cluster, cluster.addNode());
             awaitMembers(cluster, 1, 2, 3);
-            await().untilAsserted(() -> assertThat(cluster.getNode(3)
-                            .getClient()
-                            .metadata()
-                            .getSnapshot()
-                            .list(ClusterEvent.TABLE))
+            await().untilAsserted(() -> assertThat(
+                            cluster.getNode(3).getClient().metadata().getView().list(ClusterEvent.TABLE))
                     .map(ClusterEvent::code)
                     .contains("NODE_FAILED"));
         }
@@ -108,7 +106,7 @@ class PlacementControllerTest {
                     .untilAsserted(() -> assertThat(cluster.getNode(0)
                                     .getClient()
                                     .metadata()
-                                    .getSnapshot()
+                                    .getView()
                                     .list(StreamPlacement.TABLE))
                             .map(StreamPlacement::logLost)
                             .containsExactly(true, false, false));
@@ -121,7 +119,7 @@ class PlacementControllerTest {
         cluster.getNode(0)
                 .getClient()
                 .metadata()
-                .update((snapshot, changes) -> STREAM_IDS.forEach(
+                .update((metadataView, changes) -> STREAM_IDS.forEach(
                         id -> changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "rules", 1, "", false))))
                 .join();
         for (StreamId id : STREAM_IDS) {
@@ -140,8 +138,8 @@ class PlacementControllerTest {
     /** Opens and deletes logs as a replicator does. */
     private void followPlacements(TestCluster cluster, int index) {
         ClusterNode node = cluster.getNode(index);
-        node.getClient().metadata().subscribe(snapshot -> {
-            for (StreamPlacement placement : snapshot.list(StreamPlacement.TABLE)) {
+        node.getClient().metadata().subscribe(metadataView -> {
+            for (StreamPlacement placement : metadataView.list(StreamPlacement.TABLE)) {
                 long groupId = placement.streamId().value();
                 if (!placement.hasMember(node.getClient().nodeId())) {
                     node.getRaftHost().deleteLog(groupId);
@@ -166,7 +164,7 @@ class PlacementControllerTest {
                 Arrays.stream(indexes).mapToObj(cluster::getNode).toList();
         await().atMost(TestCluster.TIMEOUT)
                 .untilAsserted(() -> assertThat(nodes).allSatisfy(node -> {
-                    assertThat(node.getClient().metadata().getSnapshot().list(StreamPlacement.TABLE))
+                    assertThat(node.getClient().metadata().getView().list(StreamPlacement.TABLE))
                             .allMatch(placement -> placement.equals(placement.withTargetVotersOnly()));
                     assertThat(listLogs(node)).hasSameSizeAs(STREAM_IDS).allSatisfy(log -> {
                         assertThat(log.getMembers())

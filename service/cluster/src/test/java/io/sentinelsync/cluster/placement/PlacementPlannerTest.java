@@ -6,7 +6,7 @@ import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -36,7 +36,7 @@ class PlacementPlannerTest {
     private static final NodeId FIRST_NODE = new NodeId("n0");
 
     private final Map<NodeId, NodeHealth> health = new HashMap<>();
-    private MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
+    private MetadataView metadata = MetadataView.EMPTY;
     private int movedMemberCount;
 
     @ParameterizedTest
@@ -44,7 +44,7 @@ class PlacementPlannerTest {
     void spreadsMembersAndLeadersEvenly(int nodeCount) {
         createCluster(nodeCount);
         assertBalanced(nodeCount);
-        assertThat(snapshot.get(MetadataPlacement.KEY).orElseThrow().members()).hasSize(Math.min(5, nodeCount));
+        assertThat(metadata.get(MetadataPlacement.KEY).orElseThrow().members()).hasSize(Math.min(5, nodeCount));
         assertThat(movedMemberCount).isZero();
     }
 
@@ -65,7 +65,7 @@ class PlacementPlannerTest {
         addNode(6, "d", Set.of(Role.GATEWAY));
         runUntilSettled();
         assertThat(Stream.<GroupPlacement>concat(
-                        listPlacements().stream(), snapshot.get(MetadataPlacement.KEY).stream()))
+                        listPlacements().stream(), metadata.get(MetadataPlacement.KEY).stream()))
                 .allSatisfy(group -> assertThat(group.members())
                         .map(member -> member.id().value())
                         .contains("n4", "n5")
@@ -82,7 +82,7 @@ class PlacementPlannerTest {
         runUntilSettled();
 
         assertThat(listPlacements().stream()
-                        .map(placement -> snapshot.get(NodeRecord.TABLE.getKey(placement.preferredLeader()))
+                        .map(placement -> metadata.get(NodeRecord.TABLE.getKey(placement.preferredLeader()))
                                 .orElseThrow())
                         .collect(Collectors.groupingBy(NodeRecord::zone, Collectors.counting())))
                 .isEqualTo(Map.of("a", 4L, "b", 4L, "c", 4L));
@@ -97,12 +97,12 @@ class PlacementPlannerTest {
         addNode(4, "c", Set.of(Role.GATEWAY));
         runUntilSettled();
 
-        SpoolPlacement moving = SpoolPlacement.readFrom(snapshot);
+        SpoolPlacement moving = SpoolPlacement.readFrom(metadata);
         assertThat(moving.listTargetVoters()).map(member -> member.id().value()).containsExactly("n1", "n2", "n3");
         assertThat(moving.leavingMembers()).containsExactly(FIRST_NODE);
 
         setHealth(NodeHealth.UNREACHABLE);
-        assertThat(SpoolPlacement.readFrom(snapshot).members()).isEqualTo(moving.listTargetVoters());
+        assertThat(SpoolPlacement.readFrom(metadata).members()).isEqualTo(moving.listTargetVoters());
     }
 
     @ParameterizedTest
@@ -111,12 +111,12 @@ class PlacementPlannerTest {
         createCluster(3, streamCount);
         applyUpdate(changes -> changes.put(SpoolPlacement.KEY, SpoolPlacement.EMPTY));
         runUntilSettled();
-        SpoolPlacement spools = SpoolPlacement.readFrom(snapshot);
+        SpoolPlacement spools = SpoolPlacement.readFrom(metadata);
 
         IntStream.range(3, nodeCount).forEach(index -> addNode(index, "a", EnumSet.allOf(Role.class)));
         runUntilSettled();
 
-        assertThat(SpoolPlacement.readFrom(snapshot)).isEqualTo(spools);
+        assertThat(SpoolPlacement.readFrom(metadata)).isEqualTo(spools);
         assertThat(spools.listReaders()).hasSize(2);
         assertThat(listPlacements())
                 .map(StreamPlacement::preferredLeader)
@@ -130,7 +130,7 @@ class PlacementPlannerTest {
         applyUpdate(changes -> changes.put(SpoolPlacement.KEY, SpoolPlacement.EMPTY));
         runUntilSettled();
 
-        assertThat(SpoolPlacement.readFrom(snapshot).members())
+        assertThat(SpoolPlacement.readFrom(metadata).members())
                 .hasSize(3)
                 .doesNotContainAnyElementsOf(listPlacements().get(0).members());
         assertThat(movedMemberCount).isZero();
@@ -172,7 +172,7 @@ class PlacementPlannerTest {
     void deletesRemovedNodeOnlyAfterStorageHasReleasedIt() {
         createCluster(3);
         editNode(FIRST_NODE, node -> node.withLifecycle(NodeLifecycle.REMOVING));
-        assertThat(snapshot.list(NodeRecord.TABLE)).hasSize(3);
+        assertThat(metadata.list(NodeRecord.TABLE)).hasSize(3);
         editNode(FIRST_NODE, node -> node.withoutRole(Role.STORAGE));
         assertBalanced(2);
     }
@@ -206,7 +206,7 @@ class PlacementPlannerTest {
             changes.put(
                     MetadataPlacement.KEY,
                     new MetadataPlacement(
-                            List.of(snapshot.list(NodeRecord.TABLE).get(0).toMember()), List.of()));
+                            List.of(metadata.list(NodeRecord.TABLE).get(0).toMember()), List.of()));
             LongStream.rangeClosed(1, streamCount)
                     .mapToObj(StreamId::new)
                     .forEach(id ->
@@ -222,7 +222,7 @@ class PlacementPlannerTest {
 
     private void editNode(NodeId id, UnaryOperator<NodeRecord> editor) {
         MetadataKey<NodeRecord> key = NodeRecord.TABLE.getKey(id);
-        applyUpdate(changes -> changes.put(key, editor.apply(snapshot.get(key).orElseThrow())));
+        applyUpdate(changes -> changes.put(key, editor.apply(metadata.get(key).orElseThrow())));
         runUntilSettled();
     }
 
@@ -235,14 +235,14 @@ class PlacementPlannerTest {
     private void runUntilSettled() {
         for (int step = 0;
                 applyUpdate(changes ->
-                        PlacementPlanner.planStep(snapshot, id -> health.getOrDefault(id, NodeHealth.STABLE), changes));
+                        PlacementPlanner.planStep(metadata, id -> health.getOrDefault(id, NodeHealth.STABLE), changes));
                 step++) {
             assertThat(step).as("planner steps").isLessThan(100);
             applyUpdate(changes -> {
                 changes.put(
                         MetadataPlacement.KEY,
                         new MetadataPlacement(
-                                snapshot.get(MetadataPlacement.KEY)
+                                metadata.get(MetadataPlacement.KEY)
                                         .orElseThrow()
                                         .listTargetVoters(),
                                 List.of()));
@@ -257,18 +257,18 @@ class PlacementPlannerTest {
     private boolean applyUpdate(Consumer<MetadataChanges> updater) {
         var changes = new MetadataChanges();
         updater.accept(changes);
-        snapshot = snapshot.applyChanges(snapshot.getVersion() + 1, changes);
+        metadata = metadata.applyChanges(metadata.getVersion() + 1, changes);
         return !changes.isEmpty();
     }
 
     private List<StreamPlacement> listPlacements() {
-        return snapshot.list(StreamPlacement.TABLE);
+        return metadata.list(StreamPlacement.TABLE);
     }
 
     private void assertBalanced(int nodeCount) {
         int memberCount = 12 * Math.min(3, nodeCount);
         assertThat(listPlacements()).flatMap(StreamPlacement::members).hasSize(memberCount);
-        assertThat(snapshot.list(NodeRecord.TABLE)).hasSize(nodeCount).allSatisfy(node -> {
+        assertThat(metadata.list(NodeRecord.TABLE)).hasSize(nodeCount).allSatisfy(node -> {
             assertThat(listPlacements())
                     .filteredOn(placement -> placement.hasMember(node.id()))
                     .hasSizeBetween(memberCount / nodeCount, (memberCount + nodeCount - 1) / nodeCount);

@@ -3,7 +3,7 @@ package io.sentinelsync.control.migration;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sentinelsync.cluster.metadata.FeatureLevel;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
@@ -28,9 +28,9 @@ final class DeploymentMethods {
     }
 
     /** {@code rules} are those of {@code request}. It changes nothing, in the source either. */
-    DeploymentPlan planDeployment(MetadataSnapshot snapshot, String name, DeployRequest request, SyncRules rules) {
+    DeploymentPlan planDeployment(MetadataView metadata, String name, DeployRequest request, SyncRules rules) {
         String text = requireNonNullElse(request.rules(), "");
-        RuleSetState state = RuleSetState.findIn(snapshot, name).orElse(null);
+        RuleSetState state = RuleSetState.findIn(metadata, name).orElse(null);
         if (state == null) {
             return new DeploymentPlan(
                     Method.FIRST_SNAPSHOT, "The rule set is new.", planner.estimateNewStream(null, text), null);
@@ -43,25 +43,25 @@ final class DeploymentMethods {
                     null,
                     null);
         }
-        DeploymentPlan plan = decideMethod(snapshot, state, request, true).plan();
+        DeploymentPlan plan = decideMethod(metadata, state, request, true).plan();
         return plan.method() == Method.IN_PLACE
                 ? plan
                 : new DeploymentPlan(
                         plan.method(), plan.reason(), planner.estimateNewStream(state.active(), text), null);
     }
 
-    Decision decideMethod(MetadataSnapshot snapshot, RuleSetState state, DeployRequest request, boolean isDryRun) {
+    Decision decideMethod(MetadataView metadata, RuleSetState state, DeployRequest request, boolean isDryRun) {
         String reason;
         if (request.asksForMigration()) {
             reason = "The deployment asks for a migration or sets its pace.";
-        } else if (!snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+        } else if (!metadata.isEnabled(FeatureLevel.LEVEL_3)) {
             reason = "A change in place needs featureLevel=3.";
         } else if (state.candidate() != null) {
             reason = "Another migration is in progress.";
         } else if (!request.overridePolicy(state.tokenPolicy()).equals(state.tokenPolicy())) {
             reason =
                     "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
-        } else if (StreamLoss.readFrom(snapshot, state.active().id()) != StreamLoss.NONE) {
+        } else if (StreamLoss.readFrom(metadata, state.active().id()) != StreamLoss.NONE) {
             reason = "The stream has lost data.";
         } else if (state.active().listRules().size() >= MAX_REVISION_COUNT) {
             reason = "The stream has not completed its earlier changes in place.";

@@ -1,7 +1,7 @@
 package io.sentinelsync.control.migration;
 
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.service.ReplicatorClient;
@@ -26,7 +26,7 @@ public final class EmptySourceCheck implements DataLossCheck {
     /** A stream that cannot be compared, for example because it has no leader yet, fails the check unless another has its rows. */
     @Override
     public Map<StreamId, Long> countReplicatedDocuments() {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         Map<StreamId, Long> counts = new LinkedHashMap<>();
         RuntimeException failure = null;
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
@@ -47,7 +47,7 @@ public final class EmptySourceCheck implements DataLossCheck {
 
     @Override
     public Optional<String> findDataLoss(Map<StreamId, Long> documentCounts) {
-        for (StreamRecord stream : cluster.metadata().getSnapshot().list(StreamRecord.TABLE)) {
+        for (StreamRecord stream : cluster.metadata().getView().list(StreamRecord.TABLE)) {
             long replicatedCount = documentCounts.getOrDefault(stream.id(), 0L);
             long sourceCount = replicatedCount == 0 ? 0 : countSourceDocuments(stream);
             if (2 * sourceCount < replicatedCount) {

@@ -44,7 +44,7 @@ public record Migration(
      * @param retireAfterSeconds how long a rollback stays possible after the last user has moved
      */
     public record Pace(double migrationSeconds, double retireAfterSeconds) {
-        private static final double TABLETS_PER_SECOND = 500;
+        private static final double CLIENTS_PER_SECOND = 500;
 
         public Pace {
             checkArgument(
@@ -54,9 +54,9 @@ public record Migration(
                     retireAfterSeconds);
         }
 
-        /** Each moved tablet downloads its slice again, so the default duration grows with {@code connectionCount}. */
+        /** Each moved client downloads its slice again, so the default duration grows with {@code connectionCount}. */
         static Pace createDefault(long connectionCount) {
-            double migrationSeconds = Math.max(5, (double) connectionCount / TABLETS_PER_SECOND);
+            double migrationSeconds = Math.max(5, (double) connectionCount / CLIENTS_PER_SECOND);
             return new Pace(migrationSeconds, Math.max(60, migrationSeconds));
         }
 

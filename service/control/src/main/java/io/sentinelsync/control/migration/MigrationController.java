@@ -3,7 +3,7 @@ package io.sentinelsync.control.migration;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
@@ -64,7 +64,7 @@ public final class MigrationController implements AutoCloseable {
 
     private void advanceRuleSets() {
         List<RuleSetState> ruleSets = cluster.metadata().isCoordinator()
-                ? RuleSetState.listIn(cluster.metadata().getSnapshot())
+                ? RuleSetState.listIn(cluster.metadata().getView())
                 : List.of();
         planners.keySet()
                 .retainAll(ruleSets.stream().map(RuleSetState::listStreams).toList());
@@ -107,10 +107,10 @@ public final class MigrationController implements AutoCloseable {
         if (next.equals(state)) {
             return;
         }
-        MetadataSnapshot result = cluster.metadata()
-                .update((snapshot, changes) -> {
-                    if (RuleSetState.findIn(snapshot, state.getName()).equals(Optional.of(state))) {
-                        next.writeTo(snapshot, changes);
+        MetadataView result = cluster.metadata()
+                .update((metadataView, changes) -> {
+                    if (RuleSetState.findIn(metadataView, state.getName()).equals(Optional.of(state))) {
+                        next.writeTo(metadataView, changes);
                     }
                 })
                 .join();
@@ -123,7 +123,7 @@ public final class MigrationController implements AutoCloseable {
         return CompletableFuture.supplyAsync(() -> comparison.listHoldReasons(active, candidate), comparisonExecutor);
     }
 
-    private void recordEvents(RuleSetState previous, RuleSetState next, MetadataSnapshot result) {
+    private void recordEvents(RuleSetState previous, RuleSetState next, MetadataView result) {
         if (previous.candidate() == null && next.candidate() != null) {
             events.recordEvent(
                     ServerError.STREAM_REBUILT,
@@ -148,7 +148,7 @@ public final class MigrationController implements AutoCloseable {
     }
 
     private StreamHealth observeStream(StreamRecord stream, boolean isMigrating) {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         StreamLoss loss = StreamLoss.readFrom(metadata, stream.id());
         boolean isLost = loss != StreamLoss.NONE;
         if (stream.sealRequested()) {
@@ -170,11 +170,11 @@ public final class MigrationController implements AutoCloseable {
 
     /** Returns nothing below feature level 3, because a sentinel writer of an earlier release never passes a fence. */
     private OptionalLong fenceLostStream(StreamId streamId) {
-        if (!cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_3)) {
+        if (!cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_3)) {
             return OptionalLong.empty();
         }
-        MetadataSnapshot fenced = cluster.metadata()
-                .update((snapshot, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes))
+        MetadataView fenced = cluster.metadata()
+                .update((metadataView, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), metadataView, changes))
                 .join();
         return SentinelEpoch.readFrom(fenced).findMaxCheckpointId(streamId);
     }

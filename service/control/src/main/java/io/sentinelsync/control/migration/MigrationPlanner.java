@@ -25,7 +25,7 @@ final class MigrationPlanner {
      */
     record StreamHealth(boolean isCurrent, boolean isLost, OptionalLong finalCheckpointId) {}
 
-    /** Moves fast, because the tablets of a lost stream receive nothing. */
+    /** Moves fast, because the clients of a lost stream receive nothing. */
     private static final Migration.Pace REBUILD_PACE = new Migration.Pace(5, 0);
 
     private static final int ROLLBACK_WINDOW_STEP_COUNT = 60;
@@ -145,7 +145,7 @@ final class MigrationPlanner {
                 state.tokenPolicy(),
                 state.active(),
                 null,
-                Math.max(state.floorCheckpointId(), finalCheckpointId),
+                Math.max(state.checkpointLowerBound(), finalCheckpointId),
                 migration.queued() == null ? state.getHeldPolicyChange() : state.policyChange());
         return migration.queued() == null ? ended : ended.startMigration(migration.queued());
     }

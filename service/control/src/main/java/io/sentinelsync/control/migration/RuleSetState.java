@@ -2,7 +2,7 @@ package io.sentinelsync.control.migration;
 
 import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -22,11 +22,11 @@ public record RuleSetState(
         TokenPolicy tokenPolicy,
         StreamRecord active,
         @Nullable Candidate candidate,
-        long floorCheckpointId,
+        long checkpointLowerBound,
         @Nullable TokenPolicyChange policyChange) {
     public RuleSetState(
-            TokenPolicy tokenPolicy, StreamRecord active, @Nullable Candidate candidate, long floorCheckpointId) {
-        this(tokenPolicy, active, candidate, floorCheckpointId, null);
+            TokenPolicy tokenPolicy, StreamRecord active, @Nullable Candidate candidate, long checkpointLowerBound) {
+        this(tokenPolicy, active, candidate, checkpointLowerBound, null);
     }
 
     /** The stream that a migration moves users to; the shares are those of {@link RuleSetRecord}. */
@@ -56,32 +56,32 @@ public record RuleSetState(
         }
     }
 
-    public static Optional<RuleSetState> findIn(MetadataSnapshot snapshot, String name) {
-        return snapshot.get(RuleSetRecord.TABLE.getKey(name)).map(routing -> {
+    public static Optional<RuleSetState> findIn(MetadataView metadata, String name) {
+        return metadata.get(RuleSetRecord.TABLE.getKey(name)).map(routing -> {
             StreamId candidateId = routing.candidateStream();
             Candidate candidate = candidateId == null
                     ? null
                     : new Candidate(
-                            snapshot.get(StreamRecord.TABLE.getKey(candidateId)).orElseThrow(),
+                            metadata.get(StreamRecord.TABLE.getKey(candidateId)).orElseThrow(),
                             routing.candidatePermille(),
                             routing.highestPermille(),
-                            snapshot.get(Migration.TABLE.getKey(name)).orElseThrow());
+                            metadata.get(Migration.TABLE.getKey(name)).orElseThrow());
             return new RuleSetState(
                     routing.tokenPolicy(),
-                    snapshot.get(StreamRecord.TABLE.getKey(routing.activeStream()))
+                    metadata.get(StreamRecord.TABLE.getKey(routing.activeStream()))
                             .orElseThrow(),
                     candidate,
-                    routing.floorCheckpointId(),
+                    routing.checkpointLowerBound(),
                     // A node of an earlier release changes the policy without updating this record.
-                    snapshot.get(TokenPolicyChange.TABLE.getKey(name))
+                    metadata.get(TokenPolicyChange.TABLE.getKey(name))
                             .filter(change -> change.getEffectivePolicy().equals(routing.tokenPolicy()))
                             .orElse(null));
         });
     }
 
-    public static List<RuleSetState> listIn(MetadataSnapshot snapshot) {
-        return snapshot.list(RuleSetRecord.TABLE).stream()
-                .flatMap(routing -> findIn(snapshot, routing.name()).stream())
+    public static List<RuleSetState> listIn(MetadataView metadata) {
+        return metadata.list(RuleSetRecord.TABLE).stream()
+                .flatMap(routing -> findIn(metadata, routing.name()).stream())
                 .toList();
     }
 
@@ -162,20 +162,20 @@ public record RuleSetState(
     }
 
     RuleSetState withCandidate(@Nullable Candidate newCandidate) {
-        return new RuleSetState(tokenPolicy, active, newCandidate, floorCheckpointId, policyChange);
+        return new RuleSetState(tokenPolicy, active, newCandidate, checkpointLowerBound, policyChange);
     }
 
     RuleSetState withActive(StreamRecord stream) {
-        return new RuleSetState(tokenPolicy, stream, candidate, floorCheckpointId, policyChange);
+        return new RuleSetState(tokenPolicy, stream, candidate, checkpointLowerBound, policyChange);
     }
 
     RuleSetState withPolicyChange(TokenPolicyChange change) {
-        return new RuleSetState(change.getEffectivePolicy(), active, candidate, floorCheckpointId, change);
+        return new RuleSetState(change.getEffectivePolicy(), active, candidate, checkpointLowerBound, change);
     }
 
     /** Sets the policy and forgets the last change, which can then be neither confirmed nor undone. */
     RuleSetState withTokenPolicy(TokenPolicy newPolicy) {
-        return new RuleSetState(newPolicy, active, candidate, floorCheckpointId);
+        return new RuleSetState(newPolicy, active, candidate, checkpointLowerBound);
     }
 
     RuleSetState startMigration(Deployment deployment) {
@@ -194,17 +194,17 @@ public record RuleSetState(
                 .withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
     }
 
-    void removeFrom(MetadataSnapshot snapshot, MetadataChanges changes) {
-        CheckpointFloors.recordDeletion(snapshot, listStreams(), changes);
+    void removeFrom(MetadataView metadata, MetadataChanges changes) {
+        CheckpointLowerBounds.recordDeletion(metadata, listStreams(), changes);
         changes.remove(RuleSetRecord.TABLE.getKey(getName()));
         changes.remove(Migration.TABLE.getKey(getName()));
         changes.remove(TokenPolicyChange.TABLE.getKey(getName()));
         listStreams().forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
     }
 
-    /** Writes the records that differ from {@code snapshot}, and removes the streams that this state dropped. */
-    void writeTo(MetadataSnapshot snapshot, MetadataChanges changes) {
-        Optional<RuleSetState> previous = findIn(snapshot, getName());
+    /** Writes the records that differ from {@code metadata}, and removes the streams that this state dropped. */
+    void writeTo(MetadataView metadata, MetadataChanges changes) {
+        Optional<RuleSetState> previous = findIn(metadata, getName());
         if (previous.equals(Optional.of(this))) {
             return;
         }
@@ -212,9 +212,9 @@ public record RuleSetState(
                 previous.map(RuleSetState::listStreams).orElse(Set.of());
         if (previous.isPresent()
                 && listStreams().stream()
-                        .anyMatch(stream -> snapshot.get(StreamRecord.TABLE.getKey(stream.id()))
+                        .anyMatch(stream -> metadata.get(StreamRecord.TABLE.getKey(stream.id()))
                                 .isEmpty())) {
-            CheckpointFloors.replaceEpochIfNoLogRemains(snapshot, Set.of(), changes);
+            CheckpointLowerBounds.replaceEpochIfNoLogRemains(metadata, Set.of(), changes);
         }
         Sets.difference(previousStreams, listStreams())
                 .forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
@@ -229,7 +229,7 @@ public record RuleSetState(
             changes.remove(Migration.TABLE.getKey(getName()));
             changes.put(
                     RuleSetRecord.TABLE.getKey(getName()),
-                    new RuleSetRecord(getName(), tokenPolicy, active.id(), null, 0, 0, floorCheckpointId));
+                    new RuleSetRecord(getName(), tokenPolicy, active.id(), null, 0, 0, checkpointLowerBound));
         } else {
             changes.put(Migration.TABLE.getKey(getName()), candidate.migration());
             changes.put(
@@ -241,7 +241,7 @@ public record RuleSetState(
                             candidate.stream().id(),
                             candidate.permille(),
                             candidate.highestPermille(),
-                            floorCheckpointId));
+                            checkpointLowerBound));
         }
     }
 

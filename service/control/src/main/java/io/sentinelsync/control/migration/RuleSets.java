@@ -11,7 +11,7 @@ import com.google.common.base.Strings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
@@ -137,12 +137,12 @@ public final class RuleSets {
     }
 
     private DeployResult deployRules(
-            MetadataSnapshot snapshot, String name, DeployRequest request, long connectionCount, boolean isRollback) {
+            MetadataView metadataView, String name, DeployRequest request, long connectionCount, boolean isRollback) {
         SyncRules rules = compileRequest(name, request);
-        Optional<RuleSetState> initial = RuleSetState.findIn(snapshot, name);
+        Optional<RuleSetState> initial = RuleSetState.findIn(metadataView, name);
         Optional<StreamRecord> existing = initial.flatMap(state -> methods.findStreamWithRules(state, rules));
         if (initial.isPresent() && existing.isEmpty()) {
-            Decision decision = methods.decideMethod(snapshot, initial.get(), request, false);
+            Decision decision = methods.decideMethod(metadataView, initial.get(), request, false);
             if (decision.rules() != null) {
                 return changeInPlace(
                         initial.get(), decision.rules(), decision.plan().holdReason(), listWarnings(rules), isRollback);
@@ -170,7 +170,7 @@ public final class RuleSets {
         String name = initial.getName();
         Transition transition = updateRuleSet(
                 name,
-                (snapshot, current) -> current.filter(state -> state.candidate() == null
+                (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
                         .orElseThrow(() -> createConcurrentChangeError(name))
                         .withTokenPolicy(initial.tokenPolicy())
@@ -229,18 +229,18 @@ public final class RuleSets {
                 .filter(policy -> !request.overridePolicy(policy).equals(policy))
                 .map(policy -> userSampler.apply(name))
                 .orElse(List.of());
-        Transition transition = updateRuleSet(name, (snapshot, current) -> {
+        Transition transition = updateRuleSet(name, (metadataView, current) -> {
             if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
                 throw createConcurrentChangeError(name);
             }
             TokenPolicy policy = request.overridePolicy(
                     current.map(RuleSetState::tokenPolicy).orElseGet(() -> TokenPolicy.ofAudience(name)));
-            policy.checkAssignable(snapshot, name);
+            policy.checkAssignable(metadataView, name);
             return current.map(state -> existing.isPresent()
                             ? requestPolicy(keepStream(state, stream), policy, null, users)
                             : requestPolicy(addDeployment(state, deployment), policy, stream.id(), users))
-                    .orElseGet(
-                            () -> new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(snapshot)));
+                    .orElseGet(() ->
+                            new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView)));
         });
         RuleSetState after = transition.after();
         boolean isChanged = !after.equals(transition.before());
@@ -273,7 +273,7 @@ public final class RuleSets {
 
     /** {@code connectionCount} is used if the command deploys rules, and they migrate. */
     public CommandResult controlMigration(String name, MigrationCommand command, LongSupplier connectionCount) {
-        MetadataSnapshot latest = metadata.readLatest().join();
+        MetadataView latest = metadata.readLatest().join();
         RuleSetState initial = getState(latest, name);
         String rulesText = command.findRulesToDeploy(initial);
         if (rulesText != null) {
@@ -288,18 +288,18 @@ public final class RuleSets {
             return new CommandResult(result.message(), result.holdReason(), result.nextStep());
         }
         List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
-        Transition transition = updateRuleSet(name, (snapshot, current) -> {
-            RuleSetState state = getState(snapshot, name);
+        Transition transition = updateRuleSet(name, (metadataView, current) -> {
+            RuleSetState state = getState(metadataView, name);
             if (!Objects.equals(state.policyChange(), initial.policyChange())) {
                 throw createConcurrentChangeError(name);
             }
             RuleSetState next = command.applyTo(state, users);
             if (!next.tokenPolicy().equals(state.tokenPolicy())) {
-                next.tokenPolicy().checkAssignable(snapshot, name);
+                next.tokenPolicy().checkAssignable(metadataView, name);
             }
             Candidate candidate = state.candidate();
             boolean isRebuild = candidate != null
-                    && StreamLoss.readFrom(snapshot, state.active().id()) != StreamLoss.NONE
+                    && StreamLoss.readFrom(metadataView, state.active().id()) != StreamLoss.NONE
                     && candidate.stream().rulesText().equals(state.active().rulesText());
             if (isRebuild && !next.promotesCandidate()) {
                 throw state.createConflict(
@@ -321,18 +321,18 @@ public final class RuleSets {
     }
 
     public void deleteRuleSet(String name) {
-        metadata.update((snapshot, changes) -> getState(snapshot, name).removeFrom(snapshot, changes))
+        metadata.update((metadataView, changes) -> getState(metadataView, name).removeFrom(metadataView, changes))
                 .join();
         eventLog.recordEvent(ServerError.RULE_SET_DELETED, null, "Deleted ruleSet=%s.".formatted(name));
     }
 
     private Transition updateRuleSet(
-            String name, BiFunction<MetadataSnapshot, Optional<RuleSetState>, RuleSetState> updater) {
+            String name, BiFunction<MetadataView, Optional<RuleSetState>, RuleSetState> updater) {
         var transition = new AtomicReference<Transition>();
-        metadata.update((snapshot, changes) -> {
-                    Optional<RuleSetState> current = RuleSetState.findIn(snapshot, name);
-                    RuleSetState next = updater.apply(snapshot, current);
-                    next.writeTo(snapshot, changes);
+        metadata.update((metadataView, changes) -> {
+                    Optional<RuleSetState> current = RuleSetState.findIn(metadataView, name);
+                    RuleSetState next = updater.apply(metadataView, current);
+                    next.writeTo(metadataView, changes);
                     transition.set(new Transition(current.orElse(null), next));
                 })
                 .join();
@@ -418,8 +418,8 @@ public final class RuleSets {
                 TokenPolicyChange.checkChange(state.getName(), state.tokenPolicy(), policy, streamId, users));
     }
 
-    private static RuleSetState getState(MetadataSnapshot snapshot, String name) {
-        return RuleSetState.findIn(snapshot, name)
+    private static RuleSetState getState(MetadataView metadataView, String name) {
+        return RuleSetState.findIn(metadataView, name)
                 .orElseThrow(() ->
                         new ServiceException(ServerError.NOT_FOUND, "ruleSet=%s is not deployed.".formatted(name)));
     }

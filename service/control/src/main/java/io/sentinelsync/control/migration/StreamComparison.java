@@ -3,7 +3,7 @@ package io.sentinelsync.control.migration;
 import com.google.common.base.Suppliers;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.replicator.service.ReplicatorClient;
@@ -34,7 +34,7 @@ public final class StreamComparison {
 
     /** Returns the reasons not to move users from {@code active} to {@code candidate}. */
     List<String> listHoldReasons(StreamRecord active, StreamRecord candidate) {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         StreamLoss loss = StreamLoss.readFrom(metadata, active.id());
         // Nodes of level 1 cannot count, and a stream without a log has no index and serves nobody.
         if (!metadata.isEnabled(FeatureLevel.LEVEL_2)

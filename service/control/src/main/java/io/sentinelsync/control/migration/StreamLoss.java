@@ -1,6 +1,6 @@
 package io.sentinelsync.control.migration;
 
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.StreamId;
@@ -13,7 +13,7 @@ enum StreamLoss {
     PARTITION,
     LOG;
 
-    static StreamLoss readFrom(MetadataSnapshot metadata, StreamId streamId) {
+    static StreamLoss readFrom(MetadataView metadata, StreamId streamId) {
         if (metadata.get(StreamPlacement.TABLE.getKey(streamId))
                 .filter(StreamPlacement::logLost)
                 .isPresent()) {

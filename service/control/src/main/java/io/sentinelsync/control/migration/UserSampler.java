@@ -9,8 +9,8 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.service.GatewayService;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.rules.RequestContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,8 +30,8 @@ public final class UserSampler {
     record Sample(List<RequestContext> users) {}
 
     /** The request is the name of a rule set. Nodes of feature level 3 serve it. */
-    private static final RpcMethod<String, Sample> SAMPLE_USERS =
-            new RpcMethod<>("migration.sampleUsers", Lane.BULK, Codec.ofJson(String.class), Codec.ofJson(Sample.class));
+    private static final RpcMethod<String, Sample> SAMPLE_USERS = new RpcMethod<>(
+            "migration.sampleUsers", TrafficClass.BULK, Codec.ofJson(String.class), Codec.ofJson(Sample.class));
 
     private final ClusterClient cluster;
 
@@ -51,7 +51,7 @@ public final class UserSampler {
 
     /** Blocks. Throws if the sample is empty and a live gateway did not answer, because that one can have users. */
     public List<RequestContext> sampleUsers(String ruleSet) {
-        List<NodeRecord> gateways = cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        List<NodeRecord> gateways = cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.GATEWAY)
                         && node.supportedFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)
                         && cluster.liveness().isAlive(node.id()))

@@ -1,2 +1,2 @@
-/** Deploys rule sets and moves their tablets from one stream to the next. */
+/** Deploys rule sets and moves their clients from one stream to the next. */
 package io.sentinelsync.control.migration;

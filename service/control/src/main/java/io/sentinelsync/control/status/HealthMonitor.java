@@ -70,7 +70,7 @@ public final class HealthMonitor implements AutoCloseable {
     }
 
     private long countLowerLiveNodes() {
-        return cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        return cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(node -> !node.supportedFeatureLevel().equals(FeatureLevel.LEVEL_1))
                 .map(NodeRecord::id)
                 .filter(nodeId -> nodeId.compareTo(cluster.nodeId()) < 0

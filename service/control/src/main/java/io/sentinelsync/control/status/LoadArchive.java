@@ -6,13 +6,13 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.control.status.NodeReporter.LoadHistory;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -27,7 +27,10 @@ import java.util.stream.Stream;
 final class LoadArchive {
     /** The request is the number of most recent samples. */
     private static final RpcMethod<Integer, LoadHistory> GET_ARCHIVE = new RpcMethod<>(
-            "status.getLoadArchive", Lane.CONTROL, Codec.ofJson(Integer.class), Codec.ofJson(LoadHistory.class));
+            "status.getLoadArchive",
+            TrafficClass.CONTROL,
+            Codec.ofJson(Integer.class),
+            Codec.ofJson(LoadHistory.class));
 
     private static final int REFRESH_SAMPLE_COUNT = 8;
 
@@ -45,7 +48,7 @@ final class LoadArchive {
 
     /** Must be called in every interval. Blocks. */
     void refreshArchive() {
-        if (isArchivist(cluster.metadata().getSnapshot(), cluster.nodeId())) {
+        if (isArchivist(cluster.metadata().getView(), cluster.nodeId())) {
             List<LoadSample> samples = collectSamples(
                             hasCopiedHistory ? REFRESH_SAMPLE_COUNT : LoadSample.HISTORY_LENGTH)
                     .join();
@@ -57,7 +60,7 @@ final class LoadArchive {
 
     /** Returns at most {@code count} intervals, oldest first. */
     CompletableFuture<List<LoadSample>> collectSamples(int count) {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         List<NodeRecord> nodes = metadata.list(NodeRecord.TABLE);
         List<NodeRecord> archivists =
                 nodes.stream().filter(node -> isArchivist(metadata, node.id())).toList();
@@ -95,7 +98,7 @@ final class LoadArchive {
         }
     }
 
-    private static boolean isArchivist(MetadataSnapshot metadata, NodeId nodeId) {
+    private static boolean isArchivist(MetadataView metadata, NodeId nodeId) {
         return metadata.isEnabled(FeatureLevel.LEVEL_2)
                 && metadata.get(MetadataPlacement.KEY)
                         .filter(placement -> placement.hasMember(nodeId))

@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -15,9 +15,9 @@ import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.service.GatewayService;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.raft.ReplicatedLog;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.service.SentinelStatus;
 import java.io.File;
 import java.lang.management.ManagementFactory;
@@ -34,14 +34,14 @@ public final class NodeReporter implements AutoCloseable {
     record LoadHistory(List<LoadSample> samples) {}
 
     static final RpcMethod<Boolean, NodeReport> GET_REPORT = new RpcMethod<>(
-            "status.getReport", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(NodeReport.class));
+            "status.getReport", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(NodeReport.class));
 
     /** The request is the number of most recent samples. */
     static final RpcMethod<Integer, LoadHistory> GET_LOAD = new RpcMethod<>(
-            "status.getLoad", Lane.CONTROL, Codec.ofJson(Integer.class), Codec.ofJson(LoadHistory.class));
+            "status.getLoad", TrafficClass.CONTROL, Codec.ofJson(Integer.class), Codec.ofJson(LoadHistory.class));
 
     static final RpcMethod<String, UserInspection> INSPECT_USER = new RpcMethod<>(
-            "status.inspectUser", Lane.CONTROL, Codec.ofJson(String.class), Codec.ofJson(UserInspection.class));
+            "status.inspectUser", TrafficClass.CONTROL, Codec.ofJson(String.class), Codec.ofJson(UserInspection.class));
 
     private final ClusterClient cluster;
     private final RaftHost raftHost;
@@ -75,7 +75,7 @@ public final class NodeReporter implements AutoCloseable {
         meters.gauge(
                 "sentinelsync.server.streams",
                 cluster.metadata(),
-                metadata -> metadata.getSnapshot().list(StreamRecord.TABLE).size());
+                metadata -> metadata.getView().list(StreamRecord.TABLE).size());
         profile.certificates()
                 .forEach(certificate -> Gauge.builder(
                                 "sentinelsync.server.certificate.expiry.timestamp",
@@ -129,7 +129,7 @@ public final class NodeReporter implements AutoCloseable {
                 dataDirectory.getTotalSpace(),
                 profile.minFreeDiskPercent(),
                 profile.adminUrl(),
-                cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+                cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                         .map(NodeRecord::id)
                         .filter(nodeId -> !cluster.liveness().isAlive(nodeId))
                         .toList(),
@@ -137,7 +137,7 @@ public final class NodeReporter implements AutoCloseable {
     }
 
     private int countRecoveringLogs() {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         Map<Long, GroupPlacement> placements = new HashMap<>();
         metadata.get(MetadataPlacement.KEY)
                 .ifPresent(placement -> placements.put(MetadataPlacement.GROUP_ID, placement));

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
@@ -63,8 +63,8 @@ public final class StatusCollector {
     }
 
     public ClusterStatus collectStatus(@Nullable NodeId sentinelWriter) {
-        Optional<MetadataSnapshot> latestMetadata = readLatestMetadata();
-        MetadataSnapshot metadata = latestMetadata.orElseGet(cluster.metadata()::getSnapshot);
+        Optional<MetadataView> latestMetadata = readLatestMetadata();
+        MetadataView metadata = latestMetadata.orElseGet(cluster.metadata()::getView);
         var replicator = new ReplicatorClient(cluster);
         Map<StreamRecord, CompletableFuture<StreamStatus>> statuses =
                 Maps.toMap(metadata.list(StreamRecord.TABLE), stream -> replicator.getStatus(stream.id()));
@@ -129,9 +129,9 @@ public final class StatusCollector {
      * Returns nothing without a quorum. A local copy can lack a stream or a partition map that other nodes have, and the
      * status would then depend on the node that is asked.
      */
-    private Optional<MetadataSnapshot> readLatestMetadata() {
+    private Optional<MetadataView> readLatestMetadata() {
         List<Member> members = cluster.metadata()
-                .getSnapshot()
+                .getView()
                 .get(MetadataPlacement.KEY)
                 .map(MetadataPlacement::members)
                 .orElse(List.of());
@@ -143,7 +143,7 @@ public final class StatusCollector {
         }
         return cluster.metadata()
                 .readLatest()
-                .handle((snapshot, failure) -> Optional.ofNullable(snapshot))
+                .handle((metadataView, failure) -> Optional.ofNullable(metadataView))
                 .completeOnTimeout(Optional.empty(), CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
@@ -157,7 +157,7 @@ public final class StatusCollector {
                 .orElse(null);
     }
 
-    private CompletableFuture<List<SpoolView>> collectSpools(MetadataSnapshot metadata) {
+    private CompletableFuture<List<SpoolView>> collectSpools(MetadataView metadata) {
         SpoolPlacement placement = SpoolPlacement.readFrom(metadata);
         List<NodeRecord> nodes = metadata.list(NodeRecord.TABLE).stream()
                 .filter(node -> placement.hasMember(node.id()))
@@ -171,11 +171,11 @@ public final class StatusCollector {
     /** Returns the responses of the nodes that answered. */
     private <Q, R> CompletableFuture<NavigableMap<NodeId, R>> callNodes(RpcMethod<Q, R> method, Q request) {
         return cluster.callLiveNodes(
-                cluster.metadata().getSnapshot().list(NodeRecord.TABLE), method, request, CALL_TIMEOUT);
+                cluster.metadata().getView().list(NodeRecord.TABLE), method, request, CALL_TIMEOUT);
     }
 
     private StreamView describeStream(
-            MetadataSnapshot metadata,
+            MetadataView metadata,
             StreamRecord stream,
             StreamStatus status,
             Collection<NodeReport> reports,

@@ -239,7 +239,7 @@ class DeploymentSequenceTest {
     }
 
     private RuleSetState getState() {
-        return RuleSetState.findIn(metadata.getSnapshot(), "north").orElseThrow();
+        return RuleSetState.findIn(metadata.getView(), "north").orElseThrow();
     }
 
     private List<String> getAudiences() {

@@ -41,7 +41,7 @@ class InPlaceCommandTest {
 
     @Test
     void plansWithoutChangingTheMetadata() {
-        long metadataVersion = metadata.getSnapshot().getVersion();
+        long metadataVersion = metadata.getView().getVersion();
 
         assertThat(Stream.of(
                                 createRequest("first", null, false),
@@ -51,7 +51,7 @@ class InPlaceCommandTest {
                         .map(request ->
                                 ruleSets.planDeployment("north", request).method()))
                 .containsExactly(Method.UNCHANGED, Method.IN_PLACE, Method.MIGRATION, Method.MIGRATION);
-        assertThat(metadata.getSnapshot().getVersion()).isEqualTo(metadataVersion);
+        assertThat(metadata.getView().getVersion()).isEqualTo(metadataVersion);
     }
 
     @Test
@@ -113,7 +113,7 @@ class InPlaceCommandTest {
     }
 
     private void setFeatureLevel(FeatureLevel level) {
-        metadata.update((snapshot, changes) -> changes.put(FeatureLevel.KEY, level))
+        metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, level))
                 .join();
     }
 
@@ -141,6 +141,6 @@ class InPlaceCommandTest {
     }
 
     private RuleSetState getState() {
-        return RuleSetState.findIn(metadata.getSnapshot(), "north").orElseThrow();
+        return RuleSetState.findIn(metadata.getView(), "north").orElseThrow();
     }
 }

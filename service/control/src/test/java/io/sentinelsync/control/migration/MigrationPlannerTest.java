@@ -61,7 +61,7 @@ class MigrationPlannerTest {
     }
 
     @Test
-    void raisesFloorWhenAbortedCandidateHasServedUsers() {
+    void raisesLowerBoundWhenAbortedCandidateHasServedUsers() {
         runSeconds(4);
         applyAction("abort");
         runSeconds(10);

@@ -28,8 +28,8 @@ class RuleSetsTest {
                         stream -> new StreamHealth(false, true, OptionalLong.empty()),
                         1);
         var metadata = new FakeMetadata();
-        metadata.update((snapshot, changes) -> {
-                    rebuilding.writeTo(snapshot, changes);
+        metadata.update((metadataView, changes) -> {
+                    rebuilding.writeTo(metadataView, changes);
                     changes.put(LostStream.TABLE.getKey(lost.id()), new LostStream(lost.id(), List.of(0)));
                 })
                 .join();
@@ -41,6 +41,6 @@ class RuleSetsTest {
                 .hasMessageContaining("is being rebuilt");
         ruleSets.controlMigration("default", new MigrationCommand("resume", null, null), () -> 0);
 
-        assertThat(RuleSetState.findIn(metadata.getSnapshot(), "default")).contains(rebuilding);
+        assertThat(RuleSetState.findIn(metadata.getView(), "default")).contains(rebuilding);
     }
 }

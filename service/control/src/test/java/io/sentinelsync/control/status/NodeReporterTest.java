@@ -39,15 +39,14 @@ class NodeReporterTest {
                         null,
                         () -> 0)) {
             Metadata metadata = node.getClient().metadata();
-            metadata.update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream))
+            metadata.update((metadataView, changes) -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream))
                     .join();
             await().atMost(Duration.ofMinutes(1))
-                    .until(() ->
-                            !metadata.getSnapshot().list(StreamPlacement.TABLE).isEmpty());
+                    .until(() -> !metadata.getView().list(StreamPlacement.TABLE).isEmpty());
 
             assertThat(reporter.isReady()).isFalse();
 
-            metadata.update((snapshot, changes) -> changes.remove(StreamRecord.TABLE.getKey(stream.id())))
+            metadata.update((metadataView, changes) -> changes.remove(StreamRecord.TABLE.getKey(stream.id())))
                     .join();
             await().atMost(Duration.ofMinutes(1)).until(reporter::isReady);
         }

@@ -31,7 +31,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies tablets' JWTs against inline keys and JWKS URLs. Thread-safe. */
+/** Verifies clients' JWTs against inline keys and JWKS URLs. Thread-safe. */
 public final class TokenVerifier {
     private static final Pattern AUTHORIZATION = Pattern.compile("(?i:Token|Bearer) +(\\S+)");
     private static final int MAX_AUTHORIZATION_LENGTH = 32 * 1024;

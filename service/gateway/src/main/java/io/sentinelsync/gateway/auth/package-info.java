@@ -1,2 +1,2 @@
-/** Verifies tablets' JWTs. */
+/** Verifies clients' JWTs. */
 package io.sentinelsync.gateway.auth;

@@ -20,7 +20,7 @@ public record CheckpointLine(
         List<Bucket> buckets,
         List<String> removedBuckets,
         @Nullable List<ResolvedStream> streams) implements SyncLine {
-    /** A bucket at the checkpoint, under the name that tablets see. */
+    /** A bucket at the checkpoint, under the name that clients see. */
     public record Bucket(String name, int checksum, int count, int priority, List<SubscriptionReason> reasons) {}
 
     @Override

@@ -22,7 +22,7 @@ public final class DataLine implements SyncLine {
     private volatile @Nullable Bytes deflatedJson;
     private volatile @Nullable Bytes deflatedBson;
 
-    /** {@code bucket} is the name that tablets see, and {@code operations} is not empty. {@code decompressor} has their dictionaries. */
+    /** {@code bucket} is the name that clients see, and {@code operations} is not empty. {@code decompressor} has their dictionaries. */
     public DataLine(
             String bucket, long after, boolean hasMore, List<Operation> operations, RowDecompressor decompressor) {
         this.decompressor = decompressor;

@@ -21,7 +21,7 @@ import io.sentinelsync.gateway.auth.TokenVerifier;
 import io.sentinelsync.gateway.sync.BucketBudget;
 import io.sentinelsync.gateway.sync.BucketResolver;
 import io.sentinelsync.gateway.sync.PageCache;
-import io.sentinelsync.gateway.sync.RuleSetHub;
+import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SendBudget;
 import io.sentinelsync.gateway.sync.SyncEnvironment;
 import io.sentinelsync.gateway.transport.ConnectionRegistry;
@@ -51,7 +51,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 
-/** A node's tablet endpoint. It follows the rule sets in metadata. Thread-safe; only start and close block. */
+/** A node's client endpoint. It follows the rule sets in metadata. Thread-safe; only start and close block. */
 public final class GatewayService implements AutoCloseable {
     private final ClusterClient cluster;
     private final MeterRegistry meters;
@@ -60,7 +60,7 @@ public final class GatewayService implements AutoCloseable {
     private final TransportContext transport;
     private final MetadataFollower follower;
     private final ReadinessMonitor readiness;
-    private final Map<String, RuleSetHub> hubs = new ConcurrentHashMap<>();
+    private final Map<String, RuleSetActor> actors = new ConcurrentHashMap<>();
     private final Channel serverChannel;
     private final Address address;
     private final Metadata.Subscription subscription;
@@ -123,7 +123,7 @@ public final class GatewayService implements AutoCloseable {
         this.threads = threads;
         this.environment = environment;
         var connections = new ConnectionRegistry(settings.limits().maxConnections());
-        follower = new MetadataFollower(cluster, threads, environment, connections, hubs);
+        follower = new MetadataFollower(cluster, threads, environment, connections, actors);
         transport = new TransportContext(
                 new TokenVerifier(
                         settings,
@@ -131,7 +131,7 @@ public final class GatewayService implements AutoCloseable {
                         threads.signatureExecutor,
                         threads.urgentSignatureExecutor,
                         threads.backgroundExecutor),
-                hubs,
+                actors,
                 () -> cluster.metadata().readLatest().thenRunAsync(follower::applyMetadata, threads.backgroundExecutor),
                 connections,
                 environment.sendBudget(),
@@ -141,16 +141,16 @@ public final class GatewayService implements AutoCloseable {
                 new UserHistory(settings.limits().maxBufferedBytes() / 8),
                 threads.encodingExecutor,
                 settings.limits());
-        readiness = new ReadinessMonitor(cluster, transport, hubs);
+        readiness = new ReadinessMonitor(cluster, transport, actors);
         var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
-        // A tablet that connected before this would receive RULE_SET_NOT_FOUND.
+        // A client that connected before this would receive RULE_SET_NOT_FOUND.
         follower.applyMetadata();
         serverChannel = Transports.bindServer(threads.eventLoops, settings.listen(), initializer::initializeChannel);
         address = new Address(settings.listen().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
 
         subscription = cluster.metadata().subscribe(unused -> follower.applyMetadata());
         ticker = PeriodicTasks.scheduleTask(
-                threads.eventLoops, this::onTimer, 0, RuleSetHub.TICK_INTERVAL.toNanos(), NANOSECONDS);
+                threads.eventLoops, this::onTimer, 0, RuleSetActor.TICK_INTERVAL.toNanos(), NANOSECONDS);
         registerGauge("ready", statistics -> statistics.ready() ? 1 : 0);
         registerGauge("connections", GatewayStatistics::connectionCount);
         registerGauge("pending.requests", GatewayStatistics::pendingRequestCount);
@@ -186,8 +186,8 @@ public final class GatewayService implements AutoCloseable {
 
     /** Returns figures that are at most about 100 ms old. */
     public GatewayStatistics getStatistics() {
-        List<RuleSetHub.Status> statuses =
-                hubs.values().stream().map(RuleSetHub::getStatus).toList();
+        List<RuleSetActor.Status> statuses =
+                actors.values().stream().map(RuleSetActor::getStatus).toList();
         Map<String, Integer> connectionsByStream = new TreeMap<>();
         statuses.forEach(status -> status.sessionsByStream()
                 .forEach((streamId, count) -> connectionsByStream.put(streamId.toString(), count)));
@@ -196,9 +196,9 @@ public final class GatewayService implements AutoCloseable {
                 transport.connections().getStreamCount(),
                 connectionsByStream,
                 statuses.stream()
-                        .mapToInt(RuleSetHub.Status::pendingRequestCount)
+                        .mapToInt(RuleSetActor.Status::pendingRequestCount)
                         .sum(),
-                statuses.stream().mapToInt(RuleSetHub.Status::bucketCount).sum(),
+                statuses.stream().mapToInt(RuleSetActor.Status::bucketCount).sum(),
                 environment.sendBudget().getUsedBytes(),
                 transport.metrics().getConfirmationCount(),
                 transport.metrics().getCheckpointCount(),
@@ -217,16 +217,16 @@ public final class GatewayService implements AutoCloseable {
                 List.of(),
                 transport.userHistory().listConnections(userKey),
                 transport.userHistory().listRefusals(userKey)));
-        for (RuleSetHub hub : hubs.values()) {
-            result = result.thenCombine(hub.inspectUser(cluster.nodeId(), userKey), UserInspection::addConnections);
+        for (RuleSetActor actor : actors.values()) {
+            result = result.thenCombine(actor.inspectUser(cluster.nodeId(), userKey), UserInspection::addConnections);
         }
         return result;
     }
 
     /** Returns the claims, parameters and subscriptions of up to {@code maxCount} sync streams of {@code ruleSet}. */
     public CompletableFuture<List<RequestContext>> sampleUsers(String ruleSet, int maxCount) {
-        RuleSetHub hub = hubs.get(ruleSet);
-        return hub == null ? CompletableFuture.completedFuture(List.of()) : hub.sampleUsers(maxCount);
+        RuleSetActor actor = actors.get(ruleSet);
+        return actor == null ? CompletableFuture.completedFuture(List.of()) : actor.sampleUsers(maxCount);
     }
 
     @Override
@@ -246,10 +246,10 @@ public final class GatewayService implements AutoCloseable {
 
     private void onTimer() {
         environment.bucketBudget().onTimer();
-        // The first hub can take the tick's whole work budget, so the order varies.
-        List<RuleSetHub> shuffledHubs = new ArrayList<>(hubs.values());
-        Collections.shuffle(shuffledHubs);
-        shuffledHubs.forEach(RuleSetHub::onTimer);
+        // The first actor can take the tick's whole work budget, so the order varies.
+        List<RuleSetActor> shuffledActors = new ArrayList<>(actors.values());
+        Collections.shuffle(shuffledActors);
+        shuffledActors.forEach(RuleSetActor::onTimer);
         transport.tokenVerifier().refreshKeysIfDue();
         if (environment.sendBudget().isExhausted()) {
             transport.connections().closeStalledStreams();

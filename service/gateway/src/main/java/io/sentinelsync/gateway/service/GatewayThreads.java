@@ -20,7 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 
-/** The threads of one gateway. They are separate from the RPC event loops, so that tablets cannot delay Raft. */
+/** The threads of one gateway. They are separate from the RPC event loops, so that clients cannot delay Raft. */
 final class GatewayThreads implements AutoCloseable {
     private static final int MAX_QUEUED_SIGNATURES = 20_000;
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoop;
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -14,7 +14,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
-import io.sentinelsync.gateway.sync.RuleSetHub;
+import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SyncEnvironment;
 import io.sentinelsync.gateway.transport.ConnectionRegistry;
 import java.util.HashSet;
@@ -30,10 +30,10 @@ final class MetadataFollower {
     private final GatewayThreads threads;
     private final SyncEnvironment environment;
     private final ConnectionRegistry connections;
-    private final Map<String, RuleSetHub> hubs;
+    private final Map<String, RuleSetActor> actors;
 
     @GuardedBy("this")
-    private @Nullable MetadataSnapshot appliedMetadata;
+    private @Nullable MetadataView appliedMetadata;
 
     @GuardedBy("this")
     private boolean isClosed;
@@ -44,18 +44,18 @@ final class MetadataFollower {
     @GuardedBy("this")
     private boolean isActive = true;
 
-    /** Only this class changes {@code hubs}. Other threads read it. */
+    /** Only this class changes {@code actors}. Other threads read it. */
     MetadataFollower(
             ClusterClient cluster,
             GatewayThreads threads,
             SyncEnvironment environment,
             ConnectionRegistry connections,
-            Map<String, RuleSetHub> hubs) {
+            Map<String, RuleSetActor> actors) {
         this.cluster = cluster;
         this.threads = threads;
         this.environment = environment;
         this.connections = connections;
-        this.hubs = hubs;
+        this.actors = actors;
     }
 
     /** Drains the node, whatever the metadata says later. */
@@ -68,37 +68,37 @@ final class MetadataFollower {
         isClosed = true;
         ServiceException failure =
                 GatewayError.GATEWAY_UNAVAILABLE.createException("This node is stopping. Retry at another node.");
-        // The hubs stay registered, so that a late request gets status 503 instead of 404.
-        hubs.values().forEach(hub -> hub.close(failure).join());
+        // The actors stay registered, so that a late request gets status 503 instead of 404.
+        actors.values().forEach(actor -> actor.close(failure).join());
     }
 
     /** Applies this node's current copy, whose version decreases if the metadata is restored from backups. */
     synchronized void applyMetadata() {
-        MetadataSnapshot snapshot = cluster.metadata().getSnapshot();
-        if (isClosed || snapshot == appliedMetadata) {
+        MetadataView metadata = cluster.metadata().getView();
+        if (isClosed || metadata == appliedMetadata) {
             return;
         }
-        if (appliedMetadata != null && snapshot.getVersion() <= appliedMetadata.getVersion()) {
-            hubs.values().forEach(RuleSetHub::resetMetadataVersion);
+        if (appliedMetadata != null && metadata.getVersion() <= appliedMetadata.getVersion()) {
+            actors.values().forEach(RuleSetActor::resetMetadataVersion);
         }
-        appliedMetadata = snapshot;
-        applyLifecycle(snapshot);
-        connections.reserveDescriptors(countLocalDatabases(snapshot));
-        Set<String> deletedNames = new HashSet<>(hubs.keySet());
-        for (RuleSetRecord ruleSet : snapshot.list(RuleSetRecord.TABLE)) {
+        appliedMetadata = metadata;
+        applyLifecycle(metadata);
+        connections.reserveDescriptors(countLocalDatabases(metadata));
+        Set<String> deletedNames = new HashSet<>(actors.keySet());
+        for (RuleSetRecord ruleSet : metadata.list(RuleSetRecord.TABLE)) {
             deletedNames.remove(ruleSet.name());
-            hubs.computeIfAbsent(ruleSet.name(), name -> startHub(ruleSet, snapshot))
-                    .updateRouting(snapshot);
+            actors.computeIfAbsent(ruleSet.name(), name -> startActor(ruleSet, metadata))
+                    .updateRouting(metadata);
         }
         for (String name : deletedNames) {
-            Futures.logFailure(requireNonNull(hubs.remove(name))
+            Futures.logFailure(requireNonNull(actors.remove(name))
                     .close(GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name))));
         }
     }
 
-    private long countLocalDatabases(MetadataSnapshot snapshot) {
-        List<StreamPlacement> streams = snapshot.list(StreamPlacement.TABLE);
-        boolean hasStorage = snapshot.get(NodeRecord.TABLE.getKey(cluster.nodeId()))
+    private long countLocalDatabases(MetadataView metadata) {
+        List<StreamPlacement> streams = metadata.list(StreamPlacement.TABLE);
+        boolean hasStorage = metadata.get(NodeRecord.TABLE.getKey(cluster.nodeId()))
                 .filter(node -> node.hasRole(Role.STORAGE))
                 .isPresent();
         return (hasStorage ? streams.size() : 0)
@@ -109,9 +109,9 @@ final class MetadataFollower {
 
     /** Drains while an operator has taken this node out of service. */
     @GuardedBy("this")
-    private void applyLifecycle(MetadataSnapshot snapshot) {
+    private void applyLifecycle(MetadataView metadata) {
         boolean wasActive = isActive;
-        isActive = snapshot.get(NodeRecord.TABLE.getKey(cluster.nodeId()))
+        isActive = metadata.get(NodeRecord.TABLE.getKey(cluster.nodeId()))
                 .map(node -> node.lifecycle() == NodeLifecycle.ACTIVE)
                 .orElse(wasActive);
         if (wasActive && !isActive) {
@@ -121,11 +121,11 @@ final class MetadataFollower {
         }
     }
 
-    private RuleSetHub startHub(RuleSetRecord ruleSet, MetadataSnapshot snapshot) {
+    private RuleSetActor startActor(RuleSetRecord ruleSet, MetadataView metadata) {
         EventLoop loop = threads.eventLoops.next();
-        return RuleSetHub.start(
+        return RuleSetActor.start(
                 ruleSet,
-                snapshot,
+                metadata,
                 environment,
                 GatewayThreads.createExecutor(loop, false),
                 GatewayThreads.createExecutor(loop, true));

@@ -5,7 +5,7 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.service.IsolationDetector.Suspicion;
-import io.sentinelsync.gateway.sync.RuleSetHub;
+import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.transport.TransportContext;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +18,15 @@ final class ReadinessMonitor {
 
     private final ClusterClient cluster;
     private final TransportContext transport;
-    private final Map<String, RuleSetHub> hubs;
+    private final Map<String, RuleSetActor> actors;
     private final IsolationDetector isolationDetector;
     private final EvictionPolicy evictionPolicy = new EvictionPolicy();
     private boolean isEvicting;
 
-    ReadinessMonitor(ClusterClient cluster, TransportContext transport, Map<String, RuleSetHub> hubs) {
+    ReadinessMonitor(ClusterClient cluster, TransportContext transport, Map<String, RuleSetActor> actors) {
         this.cluster = cluster;
         this.transport = transport;
-        this.hubs = hubs;
+        this.actors = actors;
         isolationDetector = new IsolationDetector(cluster.metadata()::readLatest);
         transport.connections().setReady(!transport.tokenVerifier().awaitsKeys());
     }
@@ -51,15 +51,15 @@ final class ReadinessMonitor {
         if (isEvicting) {
             ServiceException failure = GatewayError.GATEWAY_UNAVAILABLE.createException(
                     "This node cannot reach its cluster. Retry at another node.");
-            LOG.warn("{}: This node cannot reach its cluster and sends its tablets to other nodes.", failure.getCode());
-            hubs.values().forEach(hub -> hub.failRequests(failure));
+            LOG.warn("{}: This node cannot reach its cluster and sends its clients to other nodes.", failure.getCode());
+            actors.values().forEach(actor -> actor.failRequests(failure));
         } else {
-            LOG.info("This node reaches its cluster again and accepts tablets.");
+            LOG.info("This node reaches its cluster again and accepts clients.");
         }
     }
 
     private Suspicion assessIsolation() {
-        List<NodeRecord> nodes = cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        List<NodeRecord> nodes = cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(NodeRecord::holdsData)
                 .toList();
         long unreachableCount = nodes.stream()
@@ -72,8 +72,8 @@ final class ReadinessMonitor {
                         == unreachableCount) {
             return Suspicion.TOTAL;
         }
-        boolean lacksFeeds = !hubs.isEmpty()
-                && hubs.values().stream().noneMatch(hub -> hub.getStatus().hasLiveFeed());
+        boolean lacksFeeds = !actors.isEmpty()
+                && actors.values().stream().noneMatch(actor -> actor.getStatus().hasLiveFeed());
         return lacksFeeds || (unreachableCount > 0 && 2 * unreachableCount >= nodes.size())
                 ? Suspicion.PARTIAL
                 : Suspicion.NONE;

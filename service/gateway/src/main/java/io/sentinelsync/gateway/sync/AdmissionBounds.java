@@ -33,16 +33,16 @@ final class AdmissionBounds {
             long startedAtNanos) {}
 
     private final SyncEnvironment environment;
-    private final Executor hubExecutor;
+    private final Executor actorExecutor;
     private final StreamRouter router;
     private final CheckpointRequests requests;
     /** One entry for each connect of the last {@link StreamRouter#UNROUTED_STREAM_TIMEOUT}, at most. */
     private List<UnroutedRead> unroutedReads = new ArrayList<>();
 
     AdmissionBounds(
-            SyncEnvironment environment, Executor hubExecutor, StreamRouter router, CheckpointRequests requests) {
+            SyncEnvironment environment, Executor actorExecutor, StreamRouter router, CheckpointRequests requests) {
         this.environment = environment;
-        this.hubExecutor = hubExecutor;
+        this.actorExecutor = actorExecutor;
         this.router = router;
         this.requests = requests;
     }
@@ -50,7 +50,7 @@ final class AdmissionBounds {
     /** Thread-safe. {@code routing} must have been read after the connect. */
     CompletableFuture<Bound> readBound(RuleSetRecord routing, long userKey) {
         Map<StreamId, StreamHead> heads = new ConcurrentHashMap<>(2);
-        CompletableFuture<Long> highestId = CompletableFuture.completedFuture(routing.floorCheckpointId());
+        CompletableFuture<Long> highestId = CompletableFuture.completedFuture(routing.checkpointLowerBound());
         for (StreamId streamId : routing.getPossibleStreams(userKey)) {
             CompletableFuture<Long> read = environment
                     .feeds()
@@ -87,8 +87,8 @@ final class AdmissionBounds {
     }
 
     /**
-     * A stream that may have lost the end of its log raises the rule set's floor and then seals itself. The caller's
-     * routing can be from before both steps, so a sealed head counts only together with a floor that is read after it.
+     * A stream that may have lost the end of its log raises the rule set's lower bound and then seals itself. The caller's
+     * routing can be from before both steps, so a sealed head counts only together with a lower bound that is read after it.
      */
     private CompletableFuture<Long> readStreamBound(String ruleSet, StreamHead head) {
         if (head.state() != StreamState.RETIRED) {
@@ -97,10 +97,10 @@ final class AdmissionBounds {
         return environment
                 .metadataReader()
                 .get()
-                .thenApply(snapshot -> Math.max(
+                .thenApply(metadata -> Math.max(
                         head.checkpointId(),
-                        snapshot.get(RuleSetRecord.TABLE.getKey(ruleSet))
-                                .map(RuleSetRecord::floorCheckpointId)
+                        metadata.get(RuleSetRecord.TABLE.getKey(ruleSet))
+                                .map(RuleSetRecord::checkpointLowerBound)
                                 .orElse(0L)));
     }
 
@@ -111,7 +111,7 @@ final class AdmissionBounds {
                 read.exceptionallyCompose(failure -> answer.exceptionallyCompose(ignored -> read));
         Futures.onSuccess(answer, result::complete);
         Futures.onSuccess(read, answer::complete);
-        hubExecutor.execute(() -> unroutedReads.add(new UnroutedRead(
+        actorExecutor.execute(() -> unroutedReads.add(new UnroutedRead(
                 userKey, streamId, read, answer, environment.nanoClock().getAsLong())));
         return result;
     }

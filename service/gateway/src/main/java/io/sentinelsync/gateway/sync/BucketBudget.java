@@ -24,12 +24,12 @@ public final class BucketBudget {
 
     public BucketBudget(GatewayLimits limits) {
         maxBuckets = limits.maxBuckets();
-        workUnitsPerTick = RuleSetHub.computeShareOfTick(limits.maxWorkPerSecond());
+        workUnitsPerTick = RuleSetActor.computeShareOfTick(limits.maxWorkPerSecond());
         availableWorkUnits = new AtomicLong(workUnitsPerTick);
     }
 
     /**
-     * Must be called just before {@link RuleSetHub#onTimer}. Work is granted only here, so that sessions which have waited
+     * Must be called just before {@link RuleSetActor#onTimer}. Work is granted only here, so that sessions which have waited
      * for this tick get it before sessions that connect after it.
      */
     public void onTimer() {

@@ -10,7 +10,7 @@ import io.sentinelsync.storage.BucketSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One tablet's position in one bucket, and the bucket's values in the last checkpoint line. */
+/** One client's position in one bucket, and the bucket's values in the last checkpoint line. */
 final class BucketCursor {
     private static final long UNKNOWN_OP_ID = -1;
 
@@ -18,7 +18,7 @@ final class BucketCursor {
     private int priority;
     private List<SubscriptionReason> reasons = List.of();
     private long afterOpId;
-    /** The ID of the last operation at or below {@code afterOpId}; unknown for a position that the tablet reported. */
+    /** The ID of the last operation at or below {@code afterOpId}; unknown for a position that the client reported. */
     private long lastSentOpId;
     /** Set between the pages of a storage download, which only storage can continue. */
     private @Nullable BucketRange nextRange;
@@ -61,7 +61,7 @@ final class BucketCursor {
         return nextRange != null ? nextRange : new BucketRange(bucket.getName(), afterOpId);
     }
 
-    /** Returns a range that is equal for all tablets which have the same operations, or null if it is not known. */
+    /** Returns a range that is equal for all clients which have the same operations, or null if it is not known. */
     @Nullable
     BucketRange findCanonicalRange() {
         if (lastSentOpId == UNKNOWN_OP_ID) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BucketSelection {
     private final RequestContext context;
-    /** Empty after the first announcement, on which the tablet deletes every bucket that is not listed. */
+    /** Empty after the first announcement, on which the client deletes every bucket that is not listed. */
     private Map<String, Long> reportedPositions;
 
     private List<BucketState> lookups = List.of();
@@ -89,7 +89,7 @@ final class BucketSelection {
         return true;
     }
 
-    /** Returns whether the last evaluation was too large for the hub's executor. */
+    /** Returns whether the last evaluation was too large for the actor's executor. */
     boolean isLarge() {
         return wasResolutionLarge;
     }

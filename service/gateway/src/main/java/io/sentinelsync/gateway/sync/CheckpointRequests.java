@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The answer is the ID of a bump that carried the request's nonce (I1). It is given once every stream that may serve
  * the user has committed the nonce at that ID or later, or is sealed below it. Each of those streams then lists the
- * user key in its feed, which makes the gateway that holds the tablet's connection complete a checkpoint that high.
+ * user key in its feed, which makes the gateway that holds the client's connection complete a checkpoint that high.
  *
  * <p>If the user is not routed to a stream, and that stream has not committed the nonce within a timeout, the gateway
  * bypasses it: the stream gets a {@link StreamFence}, and the answer exceeds that fence. Exceeding the stream's head
@@ -77,7 +77,7 @@ final class CheckpointRequests {
     }
 
     private final SyncEnvironment environment;
-    private final Executor hubExecutor;
+    private final Executor actorExecutor;
     private final StreamRouter router;
     private final Map<Long, PendingRequest> requestsByNonce = new LinkedHashMap<>();
 
@@ -86,8 +86,8 @@ final class CheckpointRequests {
     /** One fence is requested at a time; a later tick repeats a request that has failed. */
     private CompletableFuture<?> fenceUpdate = CompletableFuture.allOf();
 
-    CheckpointRequests(SyncEnvironment environment, Executor hubExecutor, StreamRouter router) {
-        this.hubExecutor = hubExecutor;
+    CheckpointRequests(SyncEnvironment environment, Executor actorExecutor, StreamRouter router) {
+        this.actorExecutor = actorExecutor;
         this.environment = environment;
         this.router = router;
     }
@@ -233,14 +233,14 @@ final class CheckpointRequests {
         request.isReadingEpoch = true;
         Futures.onCompletion(
                 environment.metadataReader().get(),
-                (snapshot, failure) -> {
+                (metadata, failure) -> {
                     request.isReadingEpoch = false;
                     if (failure == null && !request.answer.isDone()) {
-                        request.epoch = SentinelEpoch.readFrom(snapshot);
+                        request.epoch = SentinelEpoch.readFrom(metadata);
                         completeOrResend(request);
                     }
                 },
-                hubExecutor);
+                actorExecutor);
     }
 
     /** A bump from before the counter passed the fence cannot be the answer, so the nonce needs another. */
@@ -306,7 +306,7 @@ final class CheckpointRequests {
      * or Long.MAX_VALUE if there is none yet.
      */
     private long computeAnswer(PendingRequest request) {
-        long lowerBound = router.getRouting().floorCheckpointId() + 1;
+        long lowerBound = router.getRouting().checkpointLowerBound() + 1;
         List<Long> candidates = new ArrayList<>(4);
         for (StreamId streamId : router.getRouting().getPossibleStreams(request.userKey)) {
             Range<Long> observed = request.observedIds.get(streamId);

@@ -36,11 +36,11 @@ final class CheckpointTransfer {
     enum Result {
         /** The checkpoint is complete. */
         COMPLETED,
-        /** The checkpoint does not affect the tablet, and nothing was sent. */
+        /** The checkpoint does not affect the client, and nothing was sent. */
         UNCHANGED,
         /** A bucket's subscription is not loaded, and nothing was sent. */
         NEEDS_BUCKETS,
-        /** The tablet may have seen a later checkpoint (I7), and nothing was sent. */
+        /** The client may have seen a later checkpoint (I7), and nothing was sent. */
         NEEDS_LATER_CHECKPOINT,
         /** The resolution is large and waits for its turn, and nothing was sent. */
         THROTTLED,
@@ -119,7 +119,7 @@ final class CheckpointTransfer {
                 return selection.isResolved() ? collectSummaries() : readLookups();
             }
         }
-        LargeResolutions largeResolutions = session.getHub().getLargeResolutions();
+        LargeResolutions largeResolutions = session.getActor().getLargeResolutions();
         // A transfer that has read from storage is not throttled, because the next one would have to read again.
         if (!hasReadLookups && !largeResolutions.requestTurn(session)) {
             return Result.THROTTLED;
@@ -162,7 +162,7 @@ final class CheckpointTransfer {
         }
         hasReadLookups = true;
         session.awaitRead(
-                LookupRows.readBuckets(session.getHub().getEnvironment().storage(), point, names),
+                LookupRows.readBuckets(session.getActor().getEnvironment().storage(), point, names),
                 rowsByLookup::putAll);
         return Result.READING;
     }
@@ -199,7 +199,7 @@ final class CheckpointTransfer {
         List<String> names = missingIndexes.stream()
                 .map(index -> cursors.get(index).getBucket().getName())
                 .toList();
-        session.awaitRead(session.getHub().getEnvironment().storage().readSummaries(point, names), stored -> {
+        session.awaitRead(session.getActor().getEnvironment().storage().readSummaries(point, names), stored -> {
             for (int index = 0; index < stored.size(); index++) {
                 found[missingIndexes.get(index)] = stored.get(index);
             }
@@ -236,7 +236,7 @@ final class CheckpointTransfer {
             DataLine line = cursors.element().findUnsentLine();
             if (line == null) {
                 session.awaitRead(
-                        session.getHub().getPageReader().readPages(point, cursors, session),
+                        session.getActor().getPageReader().readPages(point, cursors, session),
                         pages -> addPages(pages, cursors));
                 return Result.READING;
             }

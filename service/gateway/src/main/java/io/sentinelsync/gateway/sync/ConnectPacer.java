@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Decides when a connecting session starts its reads. When many clients connect at once, their sessions start together
  * at the next tick, so that they share their head reads, subscriptions and storage reads. A batch is limited, because
- * the hub and the stream's leader each process its subscriptions in one task.
+ * the actor and the stream's leader each process its subscriptions in one task.
  */
 final class ConnectPacer {
     static final int MAX_CONNECTS_PER_TICK = 500;

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a hub's large bucket resolutions on a worker, because on the executor one of them could delay confirmations.
+ * Runs a rule set actor's large bucket resolutions on a worker, because on the executor one of them could delay confirmations.
  * Only one resolution runs at a time, so that each resolution is charged to the work limits before the next one starts.
  */
 final class LargeResolutions {
@@ -33,7 +33,7 @@ final class LargeResolutions {
         return false;
     }
 
-    /** Completes on the hub's executor, with the work charged to the node and to the user of {@code session}. */
+    /** Completes on the actor's executor, with the work charged to the node and to the user of {@code session}. */
     CompletableFuture<BucketEvaluation> startEvaluation(Session session, Supplier<BucketEvaluation> evaluator) {
         runningCount++;
         return CompletableFuture.supplyAsync(evaluator, environment.resolutionExecutor())

@@ -27,7 +27,7 @@ final class MeteredLookups implements LookupSource {
         private static final long serialVersionUID = 1;
 
         AbortedException() {
-            super("The resolution is too large for the executor of a hub.", null, false, false);
+            super("The resolution is too large for the executor of a rule set actor.", null, false, false);
         }
     }
 

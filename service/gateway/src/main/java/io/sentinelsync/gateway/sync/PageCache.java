@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** Recent pages of buckets that many tablets download, with their encoded forms. Thread-safe. */
+/** Recent pages of buckets that many clients download, with their encoded forms. Thread-safe. */
 public final class PageCache {
     /** A page holds its operations, and typically one encoded and one compressed form. */
     private static final int COPIES_PER_PAGE = 3;

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of one sync stream, for every transport. It decides when to start a {@link CheckpointTransfer} and
- * from which stream. Public methods are thread-safe; the others run on the hub's executor.
+ * from which stream. Public methods are thread-safe; the others run on the actor's executor.
  */
 public final class Session {
 
-    private final RuleSetHub hub;
+    private final RuleSetActor actor;
     private final long userKey;
     private final int weight;
     private final int requestBytes;
@@ -52,20 +52,20 @@ public final class Session {
     private long completedCheckpointId;
     private long completedAtNanos;
 
-    Session(RuleSetHub hub, long userKey, StreamRequest request, SessionOutput output) {
-        this.hub = hub;
+    Session(RuleSetActor actor, long userKey, StreamRequest request, SessionOutput output) {
+        this.actor = actor;
         this.userKey = userKey;
         this.weight = request.computeWeight();
         this.requestBytes = request.estimateRetainedBytes();
         this.clientId = request.clientId();
         this.output = output;
         this.selection = new BucketSelection(request);
-        this.completedAtNanos = hub.getEnvironment().nanoClock().getAsLong();
+        this.completedAtNanos = actor.getEnvironment().nanoClock().getAsLong();
     }
 
     /** Reports that the output has become writable. */
     public void resumeOutput() {
-        hub.getScheduler().execute(() -> hub.getScheduler().scheduleSession(this));
+        actor.getScheduler().execute(() -> actor.getScheduler().scheduleSession(this));
     }
 
     /** Reports that the connection has ended. Completes with the session's last state. */
@@ -76,11 +76,11 @@ public final class Session {
                     releaseResources();
                     return requireNonNull(finalDescription);
                 },
-                hub.getScheduler()::executeInBackground);
+                actor.getScheduler()::executeInBackground);
     }
 
-    RuleSetHub getHub() {
-        return hub;
+    RuleSetActor getActor() {
+        return actor;
     }
 
     RequestContext getRequestContext() {
@@ -101,7 +101,7 @@ public final class Session {
     }
 
     void chargeWork(long workUnits) {
-        hub.getWorkLimiter().chargeWork(userKey, workUnits);
+        actor.getWorkLimiter().chargeWork(userKey, workUnits);
     }
 
     long getUserKey() {
@@ -137,13 +137,13 @@ public final class Session {
             state = SessionState.WAITING_FOR_CHECKPOINT;
             minimumCheckpointId = firstCheckpointId;
             switchView(firstView);
-            hub.getScheduler().scheduleSession(this);
+            actor.getScheduler().scheduleSession(this);
         }
     }
 
     void requireCheckpoint(long checkpointId) {
         requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
-        hub.getScheduler().scheduleSession(this);
+        actor.getScheduler().scheduleSession(this);
     }
 
     void confirmCheckpoint(long checkpointId) {
@@ -188,9 +188,9 @@ public final class Session {
                     }
                     state = SessionState.RETRYING_STORAGE;
                     if (failure != null) {
-                        hub.getEnvironment().readFailureListener().accept(failure);
+                        actor.getEnvironment().readFailureListener().accept(failure);
                         abandonTransfer();
-                        hub.getScheduler().scheduleRetry(this);
+                        actor.getScheduler().scheduleRetry(this);
                         return;
                     }
                     // Continues at once, so that pages are always counted by a read queue or by the send budget.
@@ -199,7 +199,7 @@ public final class Session {
                         advanceTransfer(requireNonNull(view), requireNonNull(transfer));
                     });
                 },
-                hub.getScheduler());
+                actor.getScheduler());
     }
 
     /** Makes as much progress as possible. Harmless when there is nothing to do. */
@@ -220,9 +220,9 @@ public final class Session {
     }
 
     UserInspection.Connection describeConnection(boolean listsBuckets) {
-        long nowNanos = hub.getEnvironment().nanoClock().getAsLong();
+        long nowNanos = actor.getEnvironment().nanoClock().getAsLong();
         return new UserInspection.Connection(
-                hub.getName(),
+                actor.getName(),
                 view == null ? null : view.getStreamId(),
                 UserInspection.truncateText(clientId),
                 output.describeTransport(),
@@ -261,7 +261,7 @@ public final class Session {
     }
 
     private void advanceAdmitted() {
-        StreamView selectedView = hub.getRouter().selectView(this, requireNonNull(view));
+        StreamView selectedView = actor.getRouter().selectView(this, requireNonNull(view));
         if (selectedView != view) {
             abandonTransfer();
             switchView(selectedView);
@@ -274,12 +274,12 @@ public final class Session {
             if (isConfirmationDue()) {
                 output.expediteLines();
             }
-        } else if (!isConfirmationDue() && hub.getEnvironment().sendBudget().isExhausted()) {
+        } else if (!isConfirmationDue() && actor.getEnvironment().sendBudget().isExhausted()) {
             state = SessionState.WAITING_FOR_MEMORY;
-            hub.getScheduler().scheduleRetry(this);
-        } else if (!isWorkCharged() && !hub.getWorkLimiter().allowsWork(userKey)) {
+            actor.getScheduler().scheduleRetry(this);
+        } else if (!isWorkCharged() && !actor.getWorkLimiter().allowsWork(userKey)) {
             state = SessionState.THROTTLED;
-            hub.getScheduler().scheduleRetry(this);
+            actor.getScheduler().scheduleRetry(this);
         } else {
             advanceTransfer(
                     selectedView, transfer != null ? transfer : new CheckpointTransfer(this, selection, selectedView));
@@ -294,7 +294,7 @@ public final class Session {
                 state = SessionState.CURRENT;
                 hasIncompleteCheckpoint = false;
                 completedCheckpointId = current.getCheckpointId();
-                completedAtNanos = hub.getEnvironment().nanoClock().getAsLong();
+                completedAtNanos = actor.getEnvironment().nanoClock().getAsLong();
             }
             case UNCHANGED -> state = SessionState.CURRENT;
             case NEEDS_BUCKETS -> state = SessionState.LOADING_BUCKETS;
@@ -307,12 +307,12 @@ public final class Session {
             case SENDING -> {
                 state = SessionState.WAITING_FOR_CLIENT;
                 transfer = current;
-                hub.getScheduler().scheduleSession(this);
+                actor.getScheduler().scheduleSession(this);
             }
         }
         if (wasSuspended && transfer == null) {
             // Checkpoints and routing changes during the transfer were not acted on.
-            hub.getScheduler().scheduleSession(this);
+            actor.getScheduler().scheduleSession(this);
         } else if (requiredCheckpointId > current.getCheckpointId()) {
             currentView.awaitCheckpoint(this);
         }
@@ -324,7 +324,7 @@ public final class Session {
     }
 
     private void resizeReservation(long bucketCount) {
-        hub.resizeReservation(this, bucketCount);
+        actor.resizeReservation(this, bucketCount);
         reservedBucketCount = bucketCount;
     }
 
@@ -375,7 +375,7 @@ public final class Session {
             selection.releaseBuckets(this);
             switchView(null);
             resizeReservation(0);
-            hub.removeSession(this);
+            actor.removeSession(this);
         }
     }
 }

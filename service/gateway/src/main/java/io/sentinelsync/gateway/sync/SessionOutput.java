@@ -4,11 +4,11 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import java.util.List;
 
-/** The transport of one {@link Session}. Called on the hub's executor; no method blocks. */
+/** The transport of one {@link Session}. Called on the actor's executor; no method blocks. */
 public interface SessionOutput {
     /** The order in which lines of different connections are written. */
     enum Priority {
-        /** A checkpoint for which the tablet is waiting after an edit. */
+        /** A checkpoint for which the client is waiting after an edit. */
         CONFIRMATION,
         LIVE,
         /** Pages from storage, which are worth compressing. */

@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
- * The serial executor of a hub. After each task it first advances the sessions whose clients wait for a confirmation.
+ * The serial executor of a rule set actor. After each task it first advances the sessions whose clients wait for a confirmation.
  * Other sessions and background tasks run in short time slices.
  */
 final class SessionScheduler extends SlicedWork implements Executor {

@@ -4,15 +4,15 @@ package io.sentinelsync.gateway.sync;
 enum SessionState {
     /** The linearizable reads of the routing and the stream heads are in progress. */
     CONNECTING,
-    /** The stream has no checkpoint yet, or none as high as the tablet may have seen. */
+    /** The stream has no checkpoint yet, or none as high as the client may have seen. */
     WAITING_FOR_CHECKPOINT,
-    /** A worker evaluates the rules for a request that is too large for the hub. */
+    /** A worker evaluates the rules for a request that is too large for the actor. */
     RESOLVING_BUCKETS,
     /** The feed has not acknowledged a bucket, or storage has not returned its summary. */
     LOADING_BUCKETS,
     READING_STORAGE,
     RETRYING_STORAGE,
-    /** The tablet has not read earlier lines. */
+    /** The client has not read earlier lines. */
     WAITING_FOR_CLIENT,
     /** The process's send budget is exhausted. */
     WAITING_FOR_MEMORY,

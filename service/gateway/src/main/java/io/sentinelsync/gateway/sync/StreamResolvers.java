@@ -12,22 +12,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The compiled rules of one stream, by revision. It belongs to the hub's executor. */
+/** The compiled rules of one stream, by revision. It belongs to the actor's executor. */
 final class StreamResolvers {
     private static final Logger LOG = LoggerFactory.getLogger(StreamResolvers.class);
 
     private final BiFunction<StreamRecord, StreamRules, CompletableFuture<BucketResolver>> compiler;
-    private final Executor hubExecutor;
+    private final Executor actorExecutor;
     private final Runnable onCompiled;
     private final Map<Integer, StreamRules> requestedRules = new HashMap<>();
     private final Map<Integer, BucketResolver> resolvers = new HashMap<>();
 
     StreamResolvers(
             BiFunction<StreamRecord, StreamRules, CompletableFuture<BucketResolver>> compiler,
-            Executor hubExecutor,
+            Executor actorExecutor,
             Runnable onCompiled) {
         this.compiler = compiler;
-        this.hubExecutor = hubExecutor;
+        this.actorExecutor = actorExecutor;
         this.onCompiled = onCompiled;
     }
 
@@ -64,10 +64,10 @@ final class StreamResolvers {
                                 onCompiled.run();
                             }
                         },
-                        hubExecutor)
+                        actorExecutor)
                 .exceptionally(failure -> {
                     LOG.error(
-                            "{}: Cannot compile the rules of streamId={}, so this node cannot serve its tablets. Remedy: run the release that deployed them.",
+                            "{}: Cannot compile the rules of streamId={}, so this node cannot serve its clients. Remedy: run the release that deployed them.",
                             ServiceException.from(failure).getCode(),
                             stream.id(),
                             failure);

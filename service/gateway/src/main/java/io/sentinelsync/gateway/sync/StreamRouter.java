@@ -2,7 +2,7 @@ package io.sentinelsync.gateway.sync;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
@@ -18,9 +18,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Follows a rule set's routing record: keeps a view of each stream that may serve a tablet, and decides which one does.
+ * Follows a rule set's routing record: keeps a view of each stream that may serve a client, and decides which one does.
  *
- * <p>A connected tablet moves only after the new stream has committed a barrier that was requested after the routing
+ * <p>A connected client moves only after the new stream has committed a cutover request that was sent after the routing
  * change. Without that wait, a stream that is stalled, or has not noticed a restore of the source, could complete a
  * high checkpoint that lacks a write which the other stream has confirmed.
  */
@@ -28,24 +28,24 @@ final class StreamRouter {
     /** How long a connect or a checkpoint request waits for a stream to which its user is not routed. */
     static final Duration UNROUTED_STREAM_TIMEOUT = Duration.ofMillis(500);
 
-    /** A barrier is a checkpoint request of no user, because every stream of the rule set reports those in its feed. */
-    private static final long BARRIER_USER_KEY = 0;
+    /** A cutover request is a checkpoint request of no user, because every stream of the rule set reports those in its feed. */
+    private static final long CUTOVER_USER_KEY = 0;
 
-    private static final int BARRIER_RESEND_TICKS = 5;
+    private static final int CUTOVER_RESEND_TICKS = 5;
 
     private final String name;
     private final SyncEnvironment environment;
     private final SessionScheduler scheduler;
     private final StreamView.Listener viewListener;
     private final Map<StreamId, StreamView> views = new LinkedHashMap<>();
-    private final Set<StreamId> streamsPastBarrier = new HashSet<>();
-    private final Set<StreamId> streamsAwaitingBarrier = new HashSet<>();
+    private final Set<StreamId> streamsPastCutover = new HashSet<>();
+    private final Set<StreamId> streamsAwaitingCutover = new HashSet<>();
 
     private volatile RuleSetRecord routing;
     private SentinelEpoch epoch = SentinelEpoch.NONE;
     private long metadataVersion = -1;
-    private long barrierNonce;
-    private int ticksSinceBarrierRequest;
+    private long cutoverNonce;
+    private int ticksSinceCutoverRequest;
     private boolean isCheckpointRequested;
 
     StreamRouter(
@@ -78,16 +78,16 @@ final class StreamRouter {
         metadataVersion = -1;
     }
 
-    /** Applies {@code snapshot} unless a newer one was applied, and returns whether the routing changed. */
-    boolean updateRouting(MetadataSnapshot snapshot) {
-        if (snapshot.getVersion() <= metadataVersion) {
+    /** Applies {@code metadata} unless a newer one was applied, and returns whether the routing changed. */
+    boolean updateRouting(MetadataView metadata) {
+        if (metadata.getVersion() <= metadataVersion) {
             return false;
         }
-        metadataVersion = snapshot.getVersion();
-        epoch = SentinelEpoch.readFrom(snapshot);
-        RuleSetRecord latest = snapshot.get(RuleSetRecord.TABLE.getKey(name)).orElse(routing);
+        metadataVersion = metadata.getVersion();
+        epoch = SentinelEpoch.readFrom(metadata);
+        RuleSetRecord latest = metadata.get(RuleSetRecord.TABLE.getKey(name)).orElse(routing);
         if (latest.equals(routing) && !views.isEmpty()) {
-            updateRules(snapshot);
+            updateRules(metadata);
             return false;
         }
         routing = latest;
@@ -100,10 +100,10 @@ final class StreamRouter {
                 .filter(view -> !servingStreams.contains(view.getStreamId()))
                 .forEach(StreamView::close);
         views.keySet().retainAll(servingStreams);
-        updateRules(snapshot);
-        barrierNonce = environment.nonceSource().getAsLong();
-        streamsPastBarrier.clear();
-        streamsAwaitingBarrier.clear();
+        updateRules(metadata);
+        cutoverNonce = environment.nonceSource().getAsLong();
+        streamsPastCutover.clear();
+        streamsAwaitingCutover.clear();
         return true;
     }
 
@@ -132,7 +132,7 @@ final class StreamRouter {
                         .sentinel()
                         .requestCheckpoint(
                                 name,
-                                BARRIER_USER_KEY,
+                                CUTOVER_USER_KEY,
                                 environment.nonceSource().getAsLong());
             }
         }
@@ -142,11 +142,11 @@ final class StreamRouter {
     /** Returns the routed view of {@code session} if it may move there, and otherwise {@code currentView}. */
     StreamView selectView(Session session, StreamView currentView) {
         StreamView routedView = getView(routing.getRoutedStream(session.getUserKey()));
-        if (routedView == currentView || streamsPastBarrier.contains(routedView.getStreamId())) {
+        if (routedView == currentView || streamsPastCutover.contains(routedView.getStreamId())) {
             return routedView;
         }
-        if (streamsAwaitingBarrier.add(routedView.getStreamId())) {
-            requestBarrier();
+        if (streamsAwaitingCutover.add(routedView.getStreamId())) {
+            sendCutoverRequest();
         }
         return currentView;
     }
@@ -160,30 +160,30 @@ final class StreamRouter {
         return session.getView() != getView(routing.getRoutedStream(session.getUserKey()));
     }
 
-    /** Returns whether {@code request} is the barrier and lets sessions move to {@code streamId}. */
-    boolean observeBarrier(StreamId streamId, ObservedRequest request) {
-        if (request.nonce() != barrierNonce) {
+    /** Returns whether {@code request} is the cutover request and lets sessions move to {@code streamId}. */
+    boolean observeCutoverRequest(StreamId streamId, ObservedRequest request) {
+        if (request.nonce() != cutoverNonce) {
             return false;
         }
-        streamsPastBarrier.add(streamId);
-        return streamsAwaitingBarrier.remove(streamId);
+        streamsPastCutover.add(streamId);
+        return streamsAwaitingCutover.remove(streamId);
     }
 
     void onTick() {
         isCheckpointRequested = false;
-        if (!streamsAwaitingBarrier.isEmpty() && ++ticksSinceBarrierRequest >= BARRIER_RESEND_TICKS) {
-            requestBarrier();
+        if (!streamsAwaitingCutover.isEmpty() && ++ticksSinceCutoverRequest >= CUTOVER_RESEND_TICKS) {
+            sendCutoverRequest();
         }
         views.values().forEach(StreamView::onTick);
     }
 
-    private void updateRules(MetadataSnapshot snapshot) {
+    private void updateRules(MetadataView metadata) {
         views.forEach((streamId, view) ->
-                snapshot.get(StreamRecord.TABLE.getKey(streamId)).ifPresent(view::updateRules));
+                metadata.get(StreamRecord.TABLE.getKey(streamId)).ifPresent(view::updateRules));
     }
 
-    private void requestBarrier() {
-        ticksSinceBarrierRequest = 0;
-        environment.sentinel().requestCheckpoint(name, BARRIER_USER_KEY, barrierNonce);
+    private void sendCutoverRequest() {
+        ticksSinceCutoverRequest = 0;
+        environment.sentinel().requestCheckpoint(name, CUTOVER_USER_KEY, cutoverNonce);
     }
 }

@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Follows one stream's feed for the buckets of this gateway's tablets, and schedules the sessions that a checkpoint affects. */
+/** Follows one stream's feed for the buckets of this gateway's clients, and schedules the sessions that a checkpoint affects. */
 final class StreamView implements BucketListener {
     /** Receives the stream's events after the view has applied them. */
     interface Listener {

@@ -1,6 +1,6 @@
 package io.sentinelsync.gateway.sync;
 
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.StreamId;
@@ -18,19 +18,19 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Everything outside this package that a {@link RuleSetHub} uses, so that a simulation can replace it. The components
+ * Everything outside this package that a {@link RuleSetActor} uses, so that a simulation can replace it. The components
  * are thread-safe and never block.
  *
  * @param metadataReader reads linearizably
  * @param resolutionExecutor runs large bucket resolutions
  * @param nonceSource unpredictable values
- * @param readFailureListener receives each failed storage read, which the hub retries
+ * @param readFailureListener receives each failed storage read, which the actor retries
  */
 public record SyncEnvironment(
         Feeds feeds,
         BucketReader storage,
         SentinelClient sentinel,
-        Supplier<CompletableFuture<MetadataSnapshot>> metadataReader,
+        Supplier<CompletableFuture<MetadataView>> metadataReader,
         BiFunction<StreamRecord, StreamRules, CompletableFuture<BucketResolver>> rulesCompiler,
         Function<StreamId, RowDecompressor> decompressorFactory,
         Executor resolutionExecutor,

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Paces the work that each user's sessions cause on a hub's executor, as a leaky bucket. Work is charged after it is
+ * Paces the work that each user's sessions cause on a rule set actor's executor, as a leaky bucket. Work is charged after it is
  * done, because only a resolution reveals its cost. The limiter's memory is proportional to the recently active users.
  */
 final class UserWorkLimiter {
@@ -15,7 +15,7 @@ final class UserWorkLimiter {
     private final long maxUnits;
 
     UserWorkLimiter(int maxUnitsPerSecond) {
-        unitsPerTick = RuleSetHub.computeShareOfTick(maxUnitsPerSecond);
+        unitsPerTick = RuleSetActor.computeShareOfTick(maxUnitsPerSecond);
         maxUnits = (long) BURST_SECONDS * maxUnitsPerSecond;
     }
 

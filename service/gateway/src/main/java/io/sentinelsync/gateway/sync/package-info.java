@@ -1,2 +1,2 @@
-/** Decides which checkpoints and operations each tablet receives, and answers checkpoint requests. */
+/** Decides which checkpoints and operations each client receives, and answers checkpoint requests. */
 package io.sentinelsync.gateway.sync;

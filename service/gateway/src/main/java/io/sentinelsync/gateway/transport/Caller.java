@@ -1,7 +1,7 @@
 package io.sentinelsync.gateway.transport;
 
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
-import io.sentinelsync.gateway.sync.RuleSetHub;
+import io.sentinelsync.gateway.sync.RuleSetActor;
 
-/** A user whose token is valid for the rule set of {@code hub}. */
-record Caller(AuthenticatedUser user, RuleSetHub hub) {}
+/** A user whose token is valid for the rule set of {@code actor}. */
+record Caller(AuthenticatedUser user, RuleSetActor actor) {}

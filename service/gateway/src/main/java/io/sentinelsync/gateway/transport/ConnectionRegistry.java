@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts a gateway's sockets and sync streams, decides whether it accepts more, and disconnects them in bulk. Thread-safe. */
 public final class ConnectionRegistry {
-    /** File descriptors that tablets cannot take from logs and from connections to nodes and the source. */
+    /** File descriptors that clients cannot take from logs and from connections to nodes and the source. */
     private static final long RESERVED_DESCRIPTORS = 1024;
 
     private static final long MAX_STALL_NANOS = SECONDS.toNanos(2);
@@ -76,7 +76,7 @@ public final class ConnectionRegistry {
         this.isReady = isReady;
     }
 
-    /** On losing the cluster, sends every tablet to another node. */
+    /** On losing the cluster, sends every client to another node. */
     public void setClusterReachable(boolean isReachable) {
         isClusterReachable = isReachable;
         if (!isReachable) {
@@ -106,7 +106,7 @@ public final class ConnectionRegistry {
         }
     }
 
-    /** Disconnects tablets that have stopped reading, to free their buffers. They resume from their positions. */
+    /** Disconnects clients that have stopped reading, to free their buffers. They resume from their positions. */
     public void closeStalledStreams() {
         ServiceException failure = GatewayError.LIMIT_EXCEEDED.createException(
                 "The node has reached maxBufferedBytes and this client is not reading.");

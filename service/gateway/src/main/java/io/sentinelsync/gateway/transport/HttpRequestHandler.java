@@ -227,8 +227,8 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
             HttpRequest request, Caller caller, String field, boolean waitsForSnapshot, long arrivedAtNanos) {
         context.connections().checkClusterReachable();
         CompletableFuture<Long> answer =
-                caller.hub().requestCheckpoint(caller.user().computeUserKey(), waitsForSnapshot);
-        // During an outage, every retry of a tablet would otherwise stay pending and be resent until its own timeout.
+                caller.actor().requestCheckpoint(caller.user().computeUserKey(), waitsForSnapshot);
+        // During an outage, every retry of a client would otherwise stay pending and be resent until its own timeout.
         ChannelFutureListener abandonment =
                 closed -> answer.completeExceptionally(GatewayError.CHECKPOINT_REQUEST_TIMEOUT.createException(
                         "The client closed its connection before the answer."));

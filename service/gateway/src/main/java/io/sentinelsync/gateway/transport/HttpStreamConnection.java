@@ -96,7 +96,7 @@ final class HttpStreamConnection extends StreamConnection {
     @Override
     ChannelFuture writeFailure(ServiceException failure, boolean isResponseStarted) {
         if (isResponseStarted) {
-            // The protocol has no error line. The tablet learns the cause when it reconnects.
+            // The protocol has no error line. The client learns the cause when it reconnects.
             return channel.newSucceededFuture();
         }
         FullHttpResponse response = HttpResponses.createError(failure);

@@ -59,7 +59,7 @@ public final class SocketInitializer {
         public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
             // Resets and malformed input are routine on a public port.
             if (!(cause instanceof IOException || cause instanceof CodecException)) {
-                LOG.error("{}: Closing a tablet's connection.", CoreError.INTERNAL_ERROR, cause);
+                LOG.error("{}: Closing a client's connection.", CoreError.INTERNAL_ERROR, cause);
             }
             Futures.ignoreResult(handlerContext.close());
         }

@@ -112,7 +112,7 @@ abstract class StreamConnection implements SessionOutput {
             return;
         }
         context.connections().addStream(this);
-        Session opened = caller.hub().openSession(caller.user().computeUserKey(), request, this);
+        Session opened = caller.actor().openSession(caller.user().computeUserKey(), request, this);
         session = opened;
         channel.closeFuture().addListener(ignored -> {
             context.connections().removeStream(this);
@@ -288,7 +288,7 @@ abstract class StreamConnection implements SessionOutput {
         }
     }
 
-    /** The interval is random, so that tablets which connected together spread out. It is below the SDKs' 30 s refresh margin. */
+    /** The interval is random, so that clients which connected together spread out. It is below the SDKs' 30 s refresh margin. */
     private void scheduleKeepalive(long silentMillis) {
         long intervalMillis = ThreadLocalRandom.current().nextLong(MIN_KEEPALIVE_MILLIS, MAX_KEEPALIVE_MILLIS);
         long expiryNanos = MILLISECONDS.toNanos(expiresAtMillis - System.currentTimeMillis());

@@ -8,7 +8,7 @@ import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.auth.TokenVerifier;
 import io.sentinelsync.gateway.protocol.RequestParser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
-import io.sentinelsync.gateway.sync.RuleSetHub;
+import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SendBudget;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the handlers of every socket share.
  *
- * @param hubs the current rule sets by name, a thread-safe map
- * @param hubRefresher updates {@code hubs} with metadata that is read after the call
+ * @param actors the current rule sets by name, a thread-safe map
+ * @param actorRefresher updates {@code actors} with metadata that is read after the call
  */
 public record TransportContext(
         TokenVerifier tokenVerifier,
-        Map<String, RuleSetHub> hubs,
-        Supplier<CompletableFuture<?>> hubRefresher,
+        Map<String, RuleSetActor> actors,
+        Supplier<CompletableFuture<?>> actorRefresher,
         ConnectionRegistry connections,
         SendBudget sendBudget,
         UploadBudget uploadBudget,
@@ -67,7 +67,7 @@ public record TransportContext(
         long userKey = caller.user().computeUserKey();
         // The body stays in the worker's queue even if its socket closes.
         uploadBudget.reserveBytes(userKey, byteCount);
-        return caller.hub()
+        return caller.actor()
                 .countRequests(userKey, weight)
                 .thenApplyAsync(unused -> parser.get(), encodingExecutor)
                 .whenComplete((parsed, failure) -> uploadBudget.releaseBytes(userKey, byteCount));
@@ -87,17 +87,17 @@ public record TransportContext(
         return tokenVerifier
                 .verifyAuthorization(authorization, isUrgent)
                 // This node's copy of the metadata can lack a rule set whose deployment has already returned.
-                .thenCompose(user -> hasHub(ruleSet, user)
+                .thenCompose(user -> hasActor(ruleSet, user)
                         ? CompletableFuture.completedFuture(user)
-                        : hubRefresher.get().thenApply(unused -> user))
+                        : actorRefresher.get().thenApply(unused -> user))
                 .thenApply(user -> {
-                    RuleSetHub hub = ruleSet == null ? selectHubByAudience(user) : hubs.get(ruleSet);
-                    if (hub == null) {
+                    RuleSetActor actor = ruleSet == null ? selectActorByAudience(user) : actors.get(ruleSet);
+                    if (actor == null) {
                         throw GatewayError.RULE_SET_NOT_FOUND.createException(
                                 "No rules are deployed for ruleSet=%s.".formatted(ruleSet));
                     }
-                    user.checkPolicy(hub.getName(), hub.getTokenPolicy());
-                    return new Caller(user, hub);
+                    user.checkPolicy(actor.getName(), actor.getTokenPolicy());
+                    return new Caller(user, actor);
                 })
                 .whenComplete((caller, cause) -> {
                     if (cause != null) {
@@ -110,15 +110,15 @@ public record TransportContext(
                 });
     }
 
-    private boolean hasHub(@Nullable String ruleSet, AuthenticatedUser user) {
+    private boolean hasActor(@Nullable String ruleSet, AuthenticatedUser user) {
         return ruleSet == null
-                ? hubs.values().stream().anyMatch(hub -> user.satisfiesPolicy(hub.getTokenPolicy()))
-                : hubs.containsKey(ruleSet);
+                ? actors.values().stream().anyMatch(actor -> user.satisfiesPolicy(actor.getTokenPolicy()))
+                : actors.containsKey(ruleSet);
     }
 
-    private RuleSetHub selectHubByAudience(AuthenticatedUser user) {
-        List<RuleSetHub> matches = hubs.values().stream()
-                .filter(hub -> user.satisfiesPolicy(hub.getTokenPolicy()))
+    private RuleSetActor selectActorByAudience(AuthenticatedUser user) {
+        List<RuleSetActor> matches = actors.values().stream()
+                .filter(actor -> user.satisfiesPolicy(actor.getTokenPolicy()))
                 .toList();
         if (matches.size() != 1) {
             throw (matches.isEmpty() ? GatewayError.TOKEN_AUDIENCE_MISMATCH : GatewayError.RULE_SET_NOT_FOUND)

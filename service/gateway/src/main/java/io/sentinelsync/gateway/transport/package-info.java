@@ -1,2 +1,2 @@
-/** Tablets' HTTP and RSocket connections. */
+/** Clients' HTTP and RSocket connections. */
 package io.sentinelsync.gateway.transport;

@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -59,11 +59,11 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private final Map<StreamId, ModelStream> streams = new LinkedHashMap<>();
     private final Set<StreamId> streamsWithoutQuorum = new HashSet<>();
     private final List<InMemoryBucketFeed> feeds = new ArrayList<>();
-    private final List<Consumer<MetadataSnapshot>> listeners = new CopyOnWriteArrayList<>();
+    private final List<Consumer<MetadataView>> listeners = new CopyOnWriteArrayList<>();
     private final Map<Long, Long> requestedUserKeysByNonce = new LinkedHashMap<>();
     private final Multiset<String> pageReadsByBucket = HashMultiset.create();
     private final List<Runnable> headReadActions = new ArrayList<>();
-    private volatile MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
+    private volatile MetadataView metadata = MetadataView.EMPTY;
     private volatile boolean isReachable = true;
     private CompletableFuture<Void> storageGate = CompletableFuture.completedFuture(null);
     private double faultProbability;
@@ -89,12 +89,12 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     public RuleSetRecord getRouting() {
-        return snapshot.get(RuleSetRecord.TABLE.getKey("default")).orElseThrow();
+        return metadata.get(RuleSetRecord.TABLE.getKey("default")).orElseThrow();
     }
 
-    public void routeToStream(ModelStream active, long floorCheckpointId) {
+    public void routeToStream(ModelStream active, long checkpointLowerBound) {
         putRuleSet(new RuleSetRecord(
-                "default", TokenPolicy.ofAudience(AUDIENCE), active.getId(), null, 0, 0, floorCheckpointId));
+                "default", TokenPolicy.ofAudience(AUDIENCE), active.getId(), null, 0, 0, checkpointLowerBound));
     }
 
     public void routeToCandidate(ModelStream candidate, int permille) {
@@ -106,7 +106,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
                 candidate.getId(),
                 permille,
                 Math.max(permille, routing.highestPermille()),
-                routing.floorCheckpointId()));
+                routing.checkpointLowerBound()));
     }
 
     public void putRuleSet(RuleSetRecord ruleSet) {
@@ -122,7 +122,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
 
     /** Writes a bump with the requests received since the last one, and returns its checkpoint ID. */
     public synchronized long bumpSentinel() {
-        source.skipCounters(SentinelEpoch.readFrom(snapshot).computeCounterAboveFences());
+        source.skipCounters(SentinelEpoch.readFrom(metadata).computeCounterAboveFences());
         long checkpointId = source.bumpSentinel(requestedUserKeysByNonce);
         requestedUserKeysByNonce.clear();
         return checkpointId;
@@ -281,27 +281,27 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     @Override
-    public MetadataSnapshot getSnapshot() {
-        return snapshot;
+    public MetadataView getView() {
+        return metadata;
     }
 
     @Override
-    public CompletableFuture<MetadataSnapshot> readLatest() {
-        return callRemotely(this::getSnapshot);
+    public CompletableFuture<MetadataView> readLatest() {
+        return callRemotely(this::getView);
     }
 
     @Override
-    public CompletableFuture<MetadataSnapshot> update(BiConsumer<MetadataSnapshot, MetadataChanges> updater) {
+    public CompletableFuture<MetadataView> update(BiConsumer<MetadataView, MetadataChanges> updater) {
         var changes = new MetadataChanges();
-        updater.accept(snapshot, changes);
-        MetadataSnapshot updated = snapshot.applyChanges(snapshot.getVersion() + 1, changes);
-        snapshot = updated;
+        updater.accept(metadata, changes);
+        MetadataView updated = metadata.applyChanges(metadata.getVersion() + 1, changes);
+        metadata = updated;
         listeners.forEach(listener -> network.execute(() -> listener.accept(updated)));
         return CompletableFuture.completedFuture(updated);
     }
 
     @Override
-    public Metadata.Subscription subscribe(Consumer<MetadataSnapshot> listener) {
+    public Metadata.Subscription subscribe(Consumer<MetadataView> listener) {
         listeners.add(listener);
         return () -> listeners.remove(listener);
     }

@@ -129,11 +129,11 @@ public final class ModelStream {
                 appliedRevision % 2 == 1 ? ModelSource.ALTERNATE_RULES : ModelSource.RULES,
                 Map.of());
         StreamRecord previous =
-                metadata.getSnapshot().get(StreamRecord.TABLE.getKey(id)).orElseThrow();
+                metadata.getView().get(StreamRecord.TABLE.getKey(id)).orElseThrow();
         StreamRecord record = previous.withHistory(previous.getHistoryOrInitial()
                 .withPublished(getHead().rules().published())
                 .withRevision(next, false));
-        metadata.update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(id), record));
+        metadata.update((metadataView, changes) -> changes.put(StreamRecord.TABLE.getKey(id), record));
         rules = record.compileRules(next, "app");
         isSnapshotHeld = true;
         appendEntry(getHead().checkpointId(), StreamState.RESNAPSHOTTING, List.of(), List.of());
@@ -224,10 +224,10 @@ public final class ModelStream {
 
     /** Lifts a fence below {@code bumpId}, and returns whether that bump may be a checkpoint. */
     private boolean passFence(long bumpId) {
-        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         if (bumpId > epoch.findMaxCheckpointId(id).orElse(Long.MAX_VALUE)) {
             lastBumpIdBeforeLift = source.getLastCheckpointId();
-            metadata.update((snapshot, changes) -> changes.put(
+            metadata.update((metadataView, changes) -> changes.put(
                     SentinelEpoch.KEY, epoch.liftFence(epoch.findFence(id).orElseThrow())));
         }
         return bumpId > lastBumpIdBeforeLift;

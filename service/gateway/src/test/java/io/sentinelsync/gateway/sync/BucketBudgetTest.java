@@ -115,7 +115,7 @@ class BucketBudgetTest {
                     .toUtf8();
             var context = new RequestContext("{}", "{}", false, List.of(new Subscription("grid", parameters, null)));
             session = simulation
-                    .hubs
+                    .actors
                     .get(0)
                     .openSession(
                             ObservedRequest.computeUserKey(userId), new StreamRequest("", Map.of(), context), this);

@@ -11,11 +11,11 @@ class BucketLoaderTest {
     @Test
     void reportsFailureForEachBucketOfBatch() {
         var simulation = new Simulation(1);
-        simulation.connectTablet("ana");
-        RuleSetHub hub = simulation.hubs.get(0);
-        StreamView view = hub.getRouter().getView(simulation.firstStream.getId());
+        simulation.connectClient("ana");
+        RuleSetActor actor = simulation.actors.get(0);
+        StreamView view = actor.getRouter().getView(simulation.firstStream.getId());
         List<Throwable> failures = new ArrayList<>();
-        var loader = new BucketLoader(simulation.cluster, hub.getScheduler(), failures::add);
+        var loader = new BucketLoader(simulation.cluster, actor.getScheduler(), failures::add);
         simulation.cluster.setFaultProbability(1);
 
         loader.loadBuckets(

@@ -9,22 +9,22 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A gateway whose copy of the metadata lacks the dictionary. Each tablet compares its rows with the source's at every checkpoint. */
+/** A gateway whose copy of the metadata lacks the dictionary. Each client compares its rows with the source's at every checkpoint. */
 class CompressedRowTest {
     private static final String CONTENT = "Inspect the meter and photograph its seal. ".repeat(50);
 
     private final Simulation simulation = new Simulation(1);
     private final ModelCluster cluster = simulation.cluster;
 
-    private SimulatedTablet tablet;
+    private SimulatedClient syncClient;
 
     @BeforeEach
     void trainDictionaryOnRowsOfAnotherUser() {
         simulation.source.writeDocument("jobs", "plain", "ana", CONTENT);
         simulation.publishCheckpoint();
-        tablet = simulation.connectTablet("ana");
+        syncClient = simulation.connectClient("ana");
 
-        cluster.update((snapshot, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_3));
+        cluster.update((metadata, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_3));
         for (int index = 0; index < 100; index++) {
             simulation.source.writeDocument("jobs", "sample" + index, "ben", index + CONTENT);
         }
@@ -38,25 +38,25 @@ class CompressedRowTest {
         int readCount = cluster.getStorageReadCount();
         writeJob("second");
 
-        assertThat(tablet.client.getRows()).containsOnlyKeys("jobs/plain", "jobs/first", "jobs/second");
+        assertThat(syncClient.client.getRows()).containsOnlyKeys("jobs/plain", "jobs/first", "jobs/second");
         assertThat(cluster.getStorageReadCount()).isEqualTo(readCount);
-        assertThat(simulation.connectTablet("ben").client.getRows()).hasSize(100);
+        assertThat(simulation.connectClient("ben").client.getRows()).hasSize(100);
     }
 
     @Test
     void waitsAndReportsLossWhileMetadataLacksDictionary() {
         RowDictionary dictionary = listDictionaries().get(0);
         var key = RowDictionary.createKey(dictionary.streamId(), dictionary.id());
-        cluster.update((snapshot, changes) -> changes.remove(key));
+        cluster.update((metadata, changes) -> changes.remove(key));
 
         writeJob("first");
-        assertThat(tablet.client.getRows()).containsOnlyKeys("jobs/plain");
-        assertThat(cluster.getSnapshot().list(RowDictionary.Loss.TABLE))
+        assertThat(syncClient.client.getRows()).containsOnlyKeys("jobs/plain");
+        assertThat(cluster.getView().list(RowDictionary.Loss.TABLE))
                 .containsExactly(new RowDictionary.Loss(dictionary.streamId()));
 
-        cluster.update((snapshot, changes) -> changes.put(key, dictionary));
+        cluster.update((metadata, changes) -> changes.put(key, dictionary));
         simulation.publishCheckpoint();
-        assertThat(tablet.client.getRows()).containsOnlyKeys("jobs/plain", "jobs/first");
+        assertThat(syncClient.client.getRows()).containsOnlyKeys("jobs/plain", "jobs/first");
     }
 
     private void writeJob(String id) {
@@ -65,6 +65,6 @@ class CompressedRowTest {
     }
 
     private List<RowDictionary> listDictionaries() {
-        return cluster.getSnapshot().list(RowDictionary.TABLE);
+        return cluster.getView().list(RowDictionary.TABLE);
     }
 }

@@ -24,7 +24,7 @@ class IsolationTest {
 
     @Test
     void sendsSameLinesFromMemoryToClientsThatFallBehindAtDifferentCheckpoints() {
-        List<SimulatedTablet> clients = connectClients(40);
+        List<SimulatedClient> clients = connectClients(40);
         simulation.deliverMessages();
         int readCount = simulation.cluster.getStorageReadCount();
 
@@ -44,10 +44,10 @@ class IsolationTest {
 
     @Test
     void mergesFurtherChangesOfWidelySharedBucketUntilNextTick() {
-        SimulatedTablet client = connectClients(40).get(0);
+        SimulatedClient client = connectClients(40).get(0);
         simulation.deliverMessages();
-        RuleSetHub hub = simulation.hubs.get(0);
-        StreamView view = hub.getRouter().getView(simulation.firstStream.getId());
+        RuleSetActor actor = simulation.actors.get(0);
+        StreamView view = actor.getRouter().getView(simulation.firstStream.getId());
         String bucket = view.getSessions().iterator().next().describeConnection(true).buckets().stream()
                 .filter(name -> name.contains("notices"))
                 .map(name -> name.substring(name.indexOf('#') + 1))
@@ -62,11 +62,11 @@ class IsolationTest {
                     new StreamHead(head.position(), opId, opId, head.checkpointIndex(), head.state()),
                     List.of(new Operation(bucket, opId, Operation.Kind.MOVE, 1, Bytes.EMPTY, Bytes.EMPTY)),
                     List.of());
-            hub.getScheduler().execute(() -> view.onEntry(entry));
+            actor.getScheduler().execute(() -> view.onEntry(entry));
             simulation.advanceTime(20);
         }
         assertThat(client.receivedWrites).hasSize(1);
-        simulation.advanceTime(RuleSetHub.TICK_INTERVAL.toMillis());
+        simulation.advanceTime(RuleSetActor.TICK_INTERVAL.toMillis());
 
         assertThat(client.receivedWrites).hasSize(2);
         assertThat(client.client.getOperationCount()).isEqualTo(3);
@@ -74,7 +74,7 @@ class IsolationTest {
 
     @Test
     void splitsLargeChangeIntoSharedLines() {
-        List<SimulatedTablet> clients = connectClients(3);
+        List<SimulatedClient> clients = connectClients(3);
         simulation.deliverMessages();
 
         for (int index = 0; index < 20; index++) {
@@ -90,7 +90,7 @@ class IsolationTest {
     @ParameterizedTest
     @CsvSource({"800, 0", "4000, 1"})
     void readsStorageOnlyAfterLongWaitForSendBudget(int waitMillis, int expectedReadCount) {
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         int readCount = simulation.cluster.getStorageReadCount();
         simulation.sendBudget.addBytes(1 << 20);
 
@@ -112,9 +112,9 @@ class IsolationTest {
         }
         source.writeDocument("shifts", "1", "crew299", "early");
         simulation.publishCheckpoint();
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         simulation.resolutionMillis = 60_000;
-        SimulatedTablet ben = simulation.connectTablet("ben");
+        SimulatedClient ben = simulation.connectClient("ben");
 
         source.writeDocument("jobs", "1", "ana", "inspect");
         var answer = simulation.requestCheckpoint("ana");
@@ -131,28 +131,28 @@ class IsolationTest {
     void startsLimitedNumberOfConnectsAtEachTick() {
         int clientCount = 4 * ConnectPacer.MAX_CONNECTS_PER_TICK;
         StreamView view = simulation
-                .hubs
+                .actors
                 .get(0)
                 .getRouter()
-                .getView(simulation.connectTablet("ana").client.getStreamId());
-        List<SimulatedTablet> clients = connectClients(clientCount);
+                .getView(simulation.connectClient("ana").client.getStreamId());
+        List<SimulatedClient> clients = connectClients(clientCount);
 
-        simulation.advanceTime(RuleSetHub.TICK_INTERVAL.toMillis() + 90);
+        simulation.advanceTime(RuleSetActor.TICK_INTERVAL.toMillis() + 90);
         assertThat(view.getSessions()).hasSizeBetween(2, ConnectPacer.MAX_CONNECTS_PER_TICK + 3);
         simulation.deliverMessages();
         assertThat(clients).allMatch(client -> client.client.getCheckpointId() > 0);
     }
 
-    private List<SimulatedTablet> connectClients(int count) {
-        List<SimulatedTablet> clients = IntStream.range(0, count)
-                .mapToObj(index -> new SimulatedTablet(simulation, "user" + index))
+    private List<SimulatedClient> connectClients(int count) {
+        List<SimulatedClient> clients = IntStream.range(0, count)
+                .mapToObj(index -> new SimulatedClient(simulation, "user" + index))
                 .toList();
-        clients.forEach(client -> client.connectTo(simulation.hubs.get(0)));
+        clients.forEach(client -> client.connectTo(simulation.actors.get(0)));
         return clients;
     }
 
     /** Lines are compared by identity. Each instance is encoded by itself. */
-    private static Set<DataLine> collectDataLines(List<SimulatedTablet> clients) {
+    private static Set<DataLine> collectDataLines(List<SimulatedClient> clients) {
         return clients.stream()
                 .flatMap(client -> client.receivedWrites.stream())
                 .flatMap(List::stream)

@@ -24,8 +24,8 @@ class MigrationTest {
     }
 
     @Test
-    void movesAndRollsBackOnlyAtBarriersRequestedAfterEachRoutingChange() {
-        SimulatedTablet ana = simulation.connectTablet("ana");
+    void movesAndRollsBackOnlyAtCutoverRequestsSentAfterEachRoutingChange() {
+        SimulatedClient ana = simulation.connectClient("ana");
 
         routeToNewStream(1000);
         assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
@@ -39,10 +39,10 @@ class MigrationTest {
     }
 
     @Test
-    void completesAnswerOnTheTabletsStreamWhenTheOtherCommitsItFirstAndNoBucketChanges() {
+    void completesAnswerOnTheClientsStreamWhenTheOtherCommitsItFirstAndNoBucketChanges() {
         routeToNewStream(1000);
         routeToNewStream(0);
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
         long expectedId = cluster.bumpSentinel();
 
@@ -57,7 +57,7 @@ class MigrationTest {
 
     @Test
     void answersPendingRequestOnceTheOldStreamIsSealedBelowIt() {
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
         routeToNewStream(1000);
         long expectedId = cluster.bumpSentinel();
@@ -82,7 +82,7 @@ class MigrationTest {
             cluster.removeQuorum(newStream);
         }
 
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
         long expectedId = simulation.publishCheckpoint();
 
@@ -96,7 +96,7 @@ class MigrationTest {
         newStream.startResnapshot();
         simulation.publishCheckpoint();
 
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
         newStream.finishResnapshot();
         simulation.publishCheckpoint();
@@ -107,10 +107,10 @@ class MigrationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void withholdsNewStreamFromReconnectingTabletUntilItPassesTheOldHeadOrFloor(boolean isOldStreamDeleted) {
+    void withholdsNewStreamFromReconnectingClientUntilItPassesTheOldHeadOrLowerBound(boolean isOldStreamDeleted) {
         long oldCheckpointId = cluster.bumpSentinel();
         commitEvents(oldStream);
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         ana.disconnect();
         routeToNewStream(1000);
         if (isOldStreamDeleted) {
@@ -118,7 +118,7 @@ class MigrationTest {
             cluster.removeQuorum(oldStream);
         }
 
-        ana.connectTo(simulation.hubs.get(1));
+        ana.connectTo(simulation.actors.get(1));
         simulation.deliverMessages();
         assertThat(ana.receivedWrites).hasSize(1);
         commitEvents(newStream);
@@ -127,8 +127,8 @@ class MigrationTest {
     }
 
     @Test
-    void movesConnectedTabletWhoseStreamWasDeleted() {
-        SimulatedTablet ana = simulation.connectTablet("ana");
+    void movesConnectedClientWhoseStreamWasDeleted() {
+        SimulatedClient ana = simulation.connectClient("ana");
         oldStream.sealLog();
         cluster.routeToStream(newStream, oldStream.getHead().checkpointId());
         simulation.deliverMessages();

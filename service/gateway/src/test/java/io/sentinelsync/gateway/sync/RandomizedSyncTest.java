@@ -34,11 +34,11 @@ class RandomizedSyncTest {
     }
 
     private static final class Scenario {
-        private record Edit(SimulatedTablet tablet, long precedingCheckpointId, CompletableFuture<Long> answer) {}
+        private record Edit(SimulatedClient syncClient, long precedingCheckpointId, CompletableFuture<Long> answer) {}
 
         private final Simulation simulation;
         private final Random random;
-        private final List<SimulatedTablet> tablets = new ArrayList<>();
+        private final List<SimulatedClient> clients = new ArrayList<>();
         private final List<Edit> edits = new ArrayList<>();
         /** The active stream, then the candidate if there is one. */
         private final List<ModelStream> streams = new ArrayList<>();
@@ -48,8 +48,8 @@ class RandomizedSyncTest {
             random = simulation.random;
             streams.add(simulation.firstStream);
             for (int index = 0; index < 7; index++) {
-                tablets.add(new SimulatedTablet(simulation, "user" + index % 6));
-                tablets.get(index).connectTo(selectRandom(simulation.hubs));
+                clients.add(new SimulatedClient(simulation, "user" + index % 6));
+                clients.get(index).connectTo(selectRandom(simulation.actors));
             }
         }
 
@@ -67,10 +67,10 @@ class RandomizedSyncTest {
                 endFaults();
                 checkConvergence();
             }
-            tablets.forEach(SimulatedTablet::disconnect);
+            clients.forEach(SimulatedClient::disconnect);
             simulation.deliverMessages();
-            assertThat(simulation.hubs)
-                    .allSatisfy(hub -> assertThat(hub.getStatus().bucketCount())
+            assertThat(simulation.actors)
+                    .allSatisfy(actor -> assertThat(actor.getStatus().bucketCount())
                             .as("leaked subscriptions")
                             .isZero());
             return (int) edits.stream()
@@ -79,31 +79,31 @@ class RandomizedSyncTest {
         }
 
         private void runStep(int kind) {
-            SimulatedTablet tablet = selectRandom(tablets);
+            SimulatedClient syncClient = selectRandom(clients);
             ModelStream stream = selectRandom(streams);
             String crew = "crew" + random.nextInt(3);
             switch (kind) {
-                case 0, 1 -> writeDocument("jobs", tablet.userId, "job " + random.nextInt());
+                case 0, 1 -> writeDocument("jobs", syncClient.userId, "job " + random.nextInt());
                 case 2, 3 -> writeDocument("shifts", crew, "shift " + random.nextInt());
-                case 4, 5 -> writeDocument("memberships", tablet.userId, crew);
+                case 4, 5 -> writeDocument("memberships", syncClient.userId, crew);
                 case 6 ->
                     writeDocument(
-                            random.nextInt(4) == 0 ? "notices" : "jobs", tablet.userId, "text " + random.nextInt());
+                            random.nextInt(4) == 0 ? "notices" : "jobs", syncClient.userId, "text " + random.nextInt());
                 case 10, 13 ->
                     edits.add(new Edit(
-                            tablet,
+                            syncClient,
                             simulation.source.getLastCheckpointId(),
-                            selectRandom(simulation.hubs)
+                            selectRandom(simulation.actors)
                                     .requestCheckpoint(
-                                            ObservedRequest.computeUserKey(tablet.userId), edits.size() % 2 == 0)));
-                case 7 -> tablet.connectTo(selectRandom(simulation.hubs));
-                case 8 -> tablet.setPaused(random.nextInt(3) == 0);
+                                            ObservedRequest.computeUserKey(syncClient.userId), edits.size() % 2 == 0)));
+                case 7 -> syncClient.connectTo(selectRandom(simulation.actors));
+                case 8 -> syncClient.setPaused(random.nextInt(3) == 0);
                 case 11 ->
                     selectRandom(List.<Runnable>of(
                                     stream::startResnapshot,
                                     stream::compactStorage,
                                     stream::compactStorage,
-                                    tablet::disconnect))
+                                    syncClient::disconnect))
                             .run();
                 case 12 -> stream.finishResnapshot();
                 case 9 -> advanceMigration();
@@ -131,7 +131,7 @@ class RandomizedSyncTest {
                         streams.get(0),
                         Math.max(
                                 unrouted.getHead().checkpointId(),
-                                simulation.cluster.getRouting().floorCheckpointId()));
+                                simulation.cluster.getRouting().checkpointLowerBound()));
                 simulation.cluster.removeQuorum(unrouted);
             } else if (permille % 1000 == 0 && random.nextInt(3) == 0) {
                 unrouted.sealLog();
@@ -143,26 +143,26 @@ class RandomizedSyncTest {
         private void endFaults() {
             simulation.cluster.setFaultProbability(0);
             streams.forEach(ModelStream::finishResnapshot);
-            tablets.forEach(tablet -> tablet.setPaused(false));
+            clients.forEach(syncClient -> syncClient.setPaused(false));
             for (int second = 0; second < 15; second++) {
-                tablets.stream()
-                        .filter(tablet -> !tablet.isConnected())
-                        .forEach(tablet -> tablet.connectTo(selectRandom(simulation.hubs)));
+                clients.stream()
+                        .filter(syncClient -> !syncClient.isConnected())
+                        .forEach(syncClient -> syncClient.connectTo(selectRandom(simulation.actors)));
                 simulation.cluster.publishCheckpoint();
                 simulation.advanceTime(1_000);
             }
         }
 
         private void checkConvergence() {
-            for (SimulatedTablet tablet : tablets) {
-                assertThat(tablet.client.getRows())
+            for (SimulatedClient syncClient : clients) {
+                assertThat(syncClient.client.getRows())
                         .isEqualTo(simulation.source.computeExpectedRows(
-                                tablet.userId, simulation.source.getLastCheckpointId()));
-                assertThat(tablet.client.getStreamId())
+                                syncClient.userId, simulation.source.getLastCheckpointId()));
+                assertThat(syncClient.client.getStreamId())
                         .isEqualTo(simulation
                                 .cluster
                                 .getRouting()
-                                .getRoutedStream(ObservedRequest.computeUserKey(tablet.userId)));
+                                .getRoutedStream(ObservedRequest.computeUserKey(syncClient.userId)));
             }
             for (Edit edit : edits) {
                 assertThat(edit.answer()).isDone();
@@ -173,7 +173,7 @@ class RandomizedSyncTest {
                     assertThat(edit.answer().join())
                             .as("answer")
                             .isGreaterThan(edit.precedingCheckpointId())
-                            .isLessThanOrEqualTo(edit.tablet().client.getCheckpointId());
+                            .isLessThanOrEqualTo(edit.syncClient().client.getCheckpointId());
                 }
             }
         }

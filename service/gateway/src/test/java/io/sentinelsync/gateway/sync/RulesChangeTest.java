@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** {@link SimulatedTablet} requires that each checkpoint has exactly the rows of that checkpoint's rules. */
+/** {@link SimulatedClient} requires that each checkpoint has exactly the rows of that checkpoint's rules. */
 class RulesChangeTest {
     private static final List<String> USERS = List.of("ana", "ben");
 
@@ -21,20 +21,20 @@ class RulesChangeTest {
         var simulation = new Simulation(1);
         simulation.source.writeDocument("notices", "for-ben", "ben", "text");
         simulation.publishCheckpoint();
-        SimulatedTablet tablet = simulation.connectTablet("ana");
-        long oldCheckpointId = tablet.client.getCheckpointId();
+        SimulatedClient syncClient = simulation.connectClient("ana");
+        long oldCheckpointId = syncClient.client.getCheckpointId();
 
         simulation.cluster.dropMetadataListeners();
         simulation.firstStream.changeRules();
         simulation.firstStream.finishResnapshot();
         long newCheckpointId = simulation.publishCheckpoint();
-        assertThat(tablet.client.getCheckpointId()).isEqualTo(oldCheckpointId);
-        assertThat(tablet.client.getRows()).containsKey("notices/for-ben");
+        assertThat(syncClient.client.getCheckpointId()).isEqualTo(oldCheckpointId);
+        assertThat(syncClient.client.getRows()).containsKey("notices/for-ben");
 
-        simulation.hubs.get(0).updateRouting(simulation.cluster.getSnapshot());
+        simulation.actors.get(0).updateRouting(simulation.cluster.getView());
         simulation.deliverMessages();
-        assertThat(tablet.client.getCheckpointId()).isEqualTo(newCheckpointId);
-        assertThat(tablet.client.getRows()).isEmpty();
+        assertThat(syncClient.client.getCheckpointId()).isEqualTo(newCheckpointId);
+        assertThat(syncClient.client.getRows()).isEmpty();
     }
 
     @Test
@@ -58,19 +58,19 @@ class RulesChangeTest {
         var simulation = new Simulation(seed);
         Random random = simulation.random;
         ModelStream stream = simulation.firstStream;
-        List<SimulatedTablet> tablets =
-                USERS.stream().map(simulation::connectTablet).toList();
-        SimulatedTablet offline = simulation.connectTablet("ana");
+        List<SimulatedClient> clients =
+                USERS.stream().map(simulation::connectClient).toList();
+        SimulatedClient offline = simulation.connectClient("ana");
         offline.disconnect();
 
         simulation.cluster.setFaultProbability(0.02);
         for (int step = 0; step < 300; step++) {
-            SimulatedTablet tablet = tablets.get(random.nextInt(tablets.size()));
+            SimulatedClient syncClient = clients.get(random.nextInt(clients.size()));
             switch (random.nextInt(20)) {
                 case 0 -> stream.changeRules();
                 case 1, 2, 3 -> stream.finishResnapshot();
-                case 4 -> tablet.connectTo(simulation.hubs.get(random.nextInt(2)));
-                case 5 -> tablet.setPaused(random.nextInt(3) == 0);
+                case 4 -> syncClient.connectTo(simulation.actors.get(random.nextInt(2)));
+                case 5 -> syncClient.setPaused(random.nextInt(3) == 0);
                 case 6 -> stream.compactStorage();
                 case 7, 8, 9, 10, 11 -> simulation.cluster.publishCheckpoint();
                 default ->
@@ -87,14 +87,14 @@ class RulesChangeTest {
         simulation.deliverMessages();
         long checkpointId = simulation.publishCheckpoint();
 
-        for (SimulatedTablet tablet : Iterables.concat(tablets, List.of(offline))) {
-            tablet.setPaused(false);
-            if (!tablet.isConnected()) {
-                tablet.connectTo(simulation.hubs.get(1));
+        for (SimulatedClient syncClient : Iterables.concat(clients, List.of(offline))) {
+            syncClient.setPaused(false);
+            if (!syncClient.isConnected()) {
+                syncClient.connectTo(simulation.actors.get(1));
             }
             simulation.advanceTime(20_000);
-            assertThat(tablet.client.getRows())
-                    .isEqualTo(simulation.source.computeExpectedRows(tablet.userId, checkpointId));
+            assertThat(syncClient.client.getRows())
+                    .isEqualTo(simulation.source.computeExpectedRows(syncClient.userId, checkpointId));
         }
     }
 

@@ -26,9 +26,9 @@ class SessionTest {
     private final ModelStream stream = simulation.firstStream;
 
     @Test
-    void sendsOneWriteToAffectedTabletsOnlyWithoutReadingStorage() {
-        SimulatedTablet ana = simulation.connectTablet("ana");
-        SimulatedTablet ben = simulation.connectTablet("ben");
+    void sendsOneWriteToAffectedClientsOnlyWithoutReadingStorage() {
+        SimulatedClient ana = simulation.connectClient("ana");
+        SimulatedClient ben = simulation.connectClient("ben");
         int readCount = cluster.getStorageReadCount();
 
         source.writeDocument("jobs", "1", "ana", "inspect");
@@ -42,22 +42,22 @@ class SessionTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"jobs[\"ana\"]", "12#jobs|0[\"ana\"]", "jobs|0.1.1[\"ana\"]"})
-    void includesEarlierWritesInFirstCheckpointOfTabletFromAnotherService(String foreignBucketName) {
+    void includesEarlierWritesInFirstCheckpointOfClientFromAnotherService(String foreignBucketName) {
         source.writeDocument("jobs", "1", "ana", "confirmed by the other service");
-        var tablet = new SimulatedTablet(simulation, "ana");
-        tablet.client.addForeignBucket(foreignBucketName);
+        var syncClient = new SimulatedClient(simulation, "ana");
+        syncClient.client.addForeignBucket(foreignBucketName);
 
-        tablet.connectTo(simulation.hubs.get(0));
+        syncClient.connectTo(simulation.actors.get(0));
         simulation.deliverMessages();
-        assertThat(tablet.receivedWrites).as("writes while the stream lags").isEmpty();
+        assertThat(syncClient.receivedWrites).as("writes while the stream lags").isEmpty();
 
         simulation.publishCheckpoint();
-        assertThat(tablet.client.getRows()).containsOnlyKeys("jobs/1");
+        assertThat(syncClient.client.getRows()).containsOnlyKeys("jobs/1");
 
-        tablet.receivedWrites.clear();
-        tablet.connectTo(simulation.hubs.get(0));
+        syncClient.receivedWrites.clear();
+        syncClient.connectTo(simulation.actors.get(0));
         simulation.deliverMessages();
-        assertThat(tablet.receivedWrites)
+        assertThat(syncClient.receivedWrites)
                 .as("writes after a reconnect without a bump")
                 .isNotEmpty();
     }
@@ -68,29 +68,29 @@ class SessionTest {
             source.writeDocument("notices", "id" + index, "", "text");
         }
         simulation.publishCheckpoint();
-        List<SimulatedTablet> tablets = IntStream.range(0, 300)
-                .mapToObj(index -> new SimulatedTablet(simulation, "user" + index))
+        List<SimulatedClient> clients = IntStream.range(0, 300)
+                .mapToObj(index -> new SimulatedClient(simulation, "user" + index))
                 .toList();
-        tablets.forEach(tablet -> tablet.connectTo(simulation.hubs.get(0)));
+        clients.forEach(syncClient -> syncClient.connectTo(simulation.actors.get(0)));
         simulation.deliverMessages();
         source.writeDocument("notices", "id9", "", "text");
         simulation.publishCheckpoint();
 
         assertThat(cluster.countPageReads("notices")).as("reads of three pages").isEqualTo(3);
-        Bytes encoded = Iterables.getLast(tablets.get(0).receivedWrites).get(1).encode(Encoding.NDJSON);
-        assertThat(tablets).allSatisfy(tablet -> {
-            assertThat(tablet.client.getRows()).hasSize(10);
-            assertThat(Iterables.getLast(tablet.receivedWrites).get(1).encode(Encoding.NDJSON))
+        Bytes encoded = Iterables.getLast(clients.get(0).receivedWrites).get(1).encode(Encoding.NDJSON);
+        assertThat(clients).allSatisfy(syncClient -> {
+            assertThat(syncClient.client.getRows()).hasSize(10);
+            assertThat(Iterables.getLast(syncClient.receivedWrites).get(1).encode(Encoding.NDJSON))
                     .isSameAs(encoded);
         });
     }
 
     @Test
-    void readsLargeChangeOfAGlobalBucketOnceForTabletsAtDifferentCheckpoints() {
-        List<SimulatedTablet> tablets = new ArrayList<>();
+    void readsLargeChangeOfAGlobalBucketOnceForClientsAtDifferentCheckpoints() {
+        List<SimulatedClient> clients = new ArrayList<>();
         for (int index = 0; index < 6; index++) {
             simulation.publishCheckpoint();
-            tablets.add(simulation.connectTablet("user" + index));
+            clients.add(simulation.connectClient("user" + index));
         }
 
         // The gateway keeps at most 16 MiB of a stream in memory.
@@ -99,27 +99,27 @@ class SessionTest {
         simulation.publishCheckpoint();
 
         assertThat(cluster.countPageReads("notices")).isEqualTo(1);
-        assertThat(tablets).allMatch(tablet -> tablet.client.getRows().size() == 2);
+        assertThat(clients).allMatch(syncClient -> syncClient.client.getRows().size() == 2);
     }
 
     @Test
     void skipsQueuedReadsOfClosedSessions() {
         source.writeDocument("jobs", "1", "ana", "first");
         simulation.publishCheckpoint();
-        List<SimulatedTablet> tablets = IntStream.range(0, 100)
-                .mapToObj(index -> simulation.connectTablet("ana"))
+        List<SimulatedClient> clients = IntStream.range(0, 100)
+                .mapToObj(index -> simulation.connectClient("ana"))
                 .toList();
         // One connection keeps the buckets loaded, so that the others need only pages.
-        simulation.connectTablet("ana");
-        tablets.forEach(SimulatedTablet::disconnect);
+        simulation.connectClient("ana");
+        clients.forEach(SimulatedClient::disconnect);
         source.writeDocument("jobs", "1", "ana", "second");
         simulation.publishCheckpoint();
         CompletableFuture<Void> storageGate = cluster.holdStorageReplies();
         int initialReadCount = cluster.getStorageReadCount();
-        tablets.forEach(tablet -> tablet.connectTo(simulation.hubs.get(0)));
+        clients.forEach(syncClient -> syncClient.connectTo(simulation.actors.get(0)));
         simulation.deliverMessages();
 
-        tablets.forEach(SimulatedTablet::disconnect);
+        clients.forEach(SimulatedClient::disconnect);
         storageGate.complete(null);
         simulation.deliverMessages();
 
@@ -132,7 +132,7 @@ class SessionTest {
         source.writeDocument("shifts", "south", "crew2", "late");
         source.writeDocument("memberships", "1", "ana", "crew1");
         simulation.publishCheckpoint();
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         assertThat(ana.client.getRows()).containsOnlyKeys("shifts/north");
 
         source.writeDocument("memberships", "1", "ana", "crew2");
@@ -149,7 +149,7 @@ class SessionTest {
         stream.consumeEvents(1);
         simulation.deliverMessages();
         CompletableFuture<Void> storageGate = cluster.holdStorageReplies();
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         // The lookup is read first, and the data buckets only after it.
         CompletableFuture<Void> secondGate = cluster.holdStorageReplies();
         storageGate.complete(null);
@@ -165,7 +165,7 @@ class SessionTest {
     }
 
     @Test
-    void servesLastCheckpointToNewTabletWhileOperationsAreUnpublished() {
+    void servesLastCheckpointToNewClientWhileOperationsAreUnpublished() {
         source.writeDocument("jobs", "1", "ana", "published");
         simulation.publishCheckpoint();
         source.writeDocument("jobs", "1", "ana", "unpublished");
@@ -173,7 +173,7 @@ class SessionTest {
         stream.consumeEvents(2);
         simulation.deliverMessages();
 
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         assertThat(ana.client.getRows()).containsEntry("jobs/1", "published");
         simulation.publishCheckpoint();
         assertThat(ana.client.getRows()).containsEntry("jobs/1", "unpublished");
@@ -181,7 +181,7 @@ class SessionTest {
 
     @Test
     void answersOnlyAfterTheStreamCommitsTheNonceAndCompletesItOnAnotherGateway() {
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         cluster.bumpSentinel();
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
         long expectedId = cluster.bumpSentinel();
@@ -200,12 +200,12 @@ class SessionTest {
     void dropsAbandonedRequest() {
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
         simulation.advanceTime(200);
-        assertThat(simulation.hubs).anyMatch(hub -> hub.getStatus().pendingRequestCount() == 1);
+        assertThat(simulation.actors).anyMatch(actor -> actor.getStatus().pendingRequestCount() == 1);
 
         answer.cancel(false);
         simulation.advanceTime(200);
 
-        assertThat(simulation.hubs).allMatch(hub -> hub.getStatus().pendingRequestCount() == 0);
+        assertThat(simulation.actors).allMatch(actor -> actor.getStatus().pendingRequestCount() == 0);
     }
 
     @Test
@@ -228,7 +228,7 @@ class SessionTest {
         source.writeDocument("jobs", "new", "ana", "text");
         simulation.publishCheckpoint();
 
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         assertThat(ana.client.getCheckpointId()).isEqualTo(lastCheckpointId);
         assertThat(simulation.requestCheckpoint("ana")).isCompletedExceptionally();
         stream.finishResnapshot();
@@ -240,7 +240,7 @@ class SessionTest {
 
     @Test
     void buffersNothingForSlowReaderAndResumesFromCompactedStorage() {
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         ana.setPaused(true);
         for (int version = 0; version < 10; version++) {
             source.writeDocument("jobs", "1", "ana", "version " + version);
@@ -257,7 +257,7 @@ class SessionTest {
 
     @Test
     void deliversTransactionLargerThanRetainedMemoryAsOneCheckpoint() {
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         for (int index = 0; index < 20; index++) {
             source.writeDocument("jobs", "id" + index, "ana", "x".repeat(1 << 20));
             stream.consumeEvents(1);
@@ -272,8 +272,8 @@ class SessionTest {
 
     @Test
     void sendsOnlyConfirmationsWhileSendBudgetIsExhausted() {
-        SimulatedTablet ana = simulation.connectTablet("ana");
-        SimulatedTablet ben = simulation.connectTablet("ben");
+        SimulatedClient ana = simulation.connectClient("ana");
+        SimulatedClient ben = simulation.connectClient("ben");
         simulation.sendBudget.addBytes(1 << 30);
         source.writeDocument("notices", "1", "", "text");
         simulation.requestCheckpoint("ana");

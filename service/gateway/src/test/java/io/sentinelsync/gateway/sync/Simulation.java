@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.gateway.GatewayLimits;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelSource;
@@ -19,7 +19,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs two gateways' hubs against a {@link ModelCluster} on one thread, with seeded delays and a virtual clock. */
+/** Runs two gateways' actors against a {@link ModelCluster} on one thread, with seeded delays and a virtual clock. */
 final class Simulation {
     private record Task(long dueMillis, long sequence, Runnable action) {}
 
@@ -29,7 +29,7 @@ final class Simulation {
     final ModelStream firstStream;
     final SendBudget sendBudget = new SendBudget(1 << 20);
     final BucketBudget bucketBudget;
-    final List<RuleSetHub> hubs = new ArrayList<>();
+    final List<RuleSetActor> actors = new ArrayList<>();
     /** The time that a worker takes for a large bucket resolution. */
     long resolutionMillis = 5;
 
@@ -68,16 +68,16 @@ final class Simulation {
                     bucketBudget,
                     new PageCache(1 << 20),
                     failure -> {});
-            var hub = RuleSetHub.start(
+            var actor = RuleSetActor.start(
                     cluster.getRouting(),
-                    cluster.getSnapshot(),
+                    cluster.getView(),
                     environment,
                     task -> scheduleTask(0, task),
                     task -> scheduleTask(1, task));
-            cluster.subscribe(hub::updateRouting);
-            hubs.add(hub);
+            cluster.subscribe(actor::updateRouting);
+            actors.add(actor);
         }
-        tickHubs();
+        tickActors();
     }
 
     void scheduleTask(long delayMillis, Runnable action) {
@@ -106,16 +106,16 @@ final class Simulation {
         return checkpointId;
     }
 
-    SimulatedTablet connectTablet(String userId) {
-        var tablet = new SimulatedTablet(this, userId);
-        tablet.connectTo(hubs.get(0));
+    SimulatedClient connectClient(String userId) {
+        var client = new SimulatedClient(this, userId);
+        client.connectTo(actors.get(0));
         deliverMessages();
-        return tablet;
+        return client;
     }
 
-    /** Requests a checkpoint at the gateway that {@link #connectTablet} does not use. */
+    /** Requests a checkpoint at the gateway that {@link #connectClient} does not use. */
     CompletableFuture<Long> requestCheckpoint(String userId) {
-        CompletableFuture<Long> answer = hubs.get(1).requestCheckpoint(ObservedRequest.computeUserKey(userId), false);
+        CompletableFuture<Long> answer = actors.get(1).requestCheckpoint(ObservedRequest.computeUserKey(userId), false);
         advanceTime(1);
         return answer;
     }
@@ -125,13 +125,13 @@ final class Simulation {
         return Reflection.newProxy(
                 Metadata.class,
                 (proxy, method, arguments) -> method.getName().equals("getSnapshot")
-                        ? MetadataSnapshot.EMPTY
+                        ? MetadataView.EMPTY
                         : method.invoke(cluster, arguments));
     }
 
-    private void tickHubs() {
+    private void tickActors() {
         bucketBudget.onTimer();
-        hubs.forEach(RuleSetHub::onTimer);
-        scheduleTask(RuleSetHub.TICK_INTERVAL.toMillis(), this::tickHubs);
+        actors.forEach(RuleSetActor::onTimer);
+        scheduleTask(RuleSetActor.TICK_INTERVAL.toMillis(), this::tickActors);
     }
 }

@@ -14,8 +14,8 @@ class StreamViewTest {
     @Test
     void keepsOtherBucketsInMemoryWhenRowWithManyReadersExceedsLimit() {
         var simulation = new Simulation(1);
-        simulation.connectTablet("ana");
-        StreamView view = simulation.hubs.get(0).getRouter().getView(simulation.firstStream.getId());
+        simulation.connectClient("ana");
+        StreamView view = simulation.actors.get(0).getRouter().getView(simulation.firstStream.getId());
         Session session = Iterables.getOnlyElement(view.getSessions());
         List<BucketState> buckets = IntStream.range(0, 400)
                 .mapToObj(index -> view.acquireBucket("bucket" + index, session))

@@ -35,7 +35,7 @@ class UnroutedStreamTest {
     @EnumSource
     void admitsAndConfirmsWithoutTheOldStreamAndKeepsTheEditAcrossRollback(Fault fault) {
         injectFault(oldStream, fault);
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         publishOn(newStream);
         publishOn(newStream);
         assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
@@ -43,7 +43,7 @@ class UnroutedStreamTest {
 
         cluster.restoreQuorum(oldStream);
         cluster.routeToCandidate(newStream, 0);
-        ana.connectTo(simulation.hubs.get(1));
+        ana.connectTo(simulation.actors.get(1));
         simulation.deliverMessages();
         assertThat(ana.client.getCheckpointId()).isEqualTo(answerId);
         assertThat(ana.client.getRows()).containsEntry("jobs/1", "closed");
@@ -60,7 +60,7 @@ class UnroutedStreamTest {
     void admitsAndConfirmsWithoutTheCandidateAfterRollback(Fault fault) {
         cluster.routeToCandidate(newStream, 0);
         injectFault(newStream, fault);
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         publishOn(oldStream);
 
         confirmEdit(ana, oldStream);
@@ -73,7 +73,7 @@ class UnroutedStreamTest {
         cluster.routeToCandidate(newStream, 1000);
         cluster.removeQuorum(oldStream);
 
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         publishOn(newStream);
         assertThat(ana.receivedWrites).isEmpty();
         publishOn(newStream);
@@ -98,7 +98,7 @@ class UnroutedStreamTest {
     void staysAboveADiscardedCheckpointThatNoGatewayHasSeen() {
         long discardedId = simulation.source.getLastCheckpointId() + (100 << 16);
         cluster.removeQuorum(oldStream);
-        SimulatedTablet ana = simulation.connectTablet("ana");
+        SimulatedClient ana = simulation.connectClient("ana");
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
 
         publishOn(newStream);
@@ -110,12 +110,12 @@ class UnroutedStreamTest {
 
     @Test
     void waitsForTheOldStreamAgainOnceItHasLiftedItsFence() {
-        confirmEdit(simulation.connectTablet("ana"), newStream);
+        confirmEdit(simulation.connectClient("ana"), newStream);
 
         // The gateway's copy of the metadata still shows the fence.
         oldStream.consumeEvents(Integer.MAX_VALUE);
         CompletableFuture<Long> answer =
-                simulation.hubs.get(1).requestCheckpoint(ObservedRequest.computeUserKey("ana"), false);
+                simulation.actors.get(1).requestCheckpoint(ObservedRequest.computeUserKey("ana"), false);
         simulation.advanceTime(0);
         cluster.bumpSentinel();
         newStream.consumeEvents(Integer.MAX_VALUE);
@@ -125,15 +125,15 @@ class UnroutedStreamTest {
     }
 
     @Test
-    void startsAboveAFloorThatWasRaisedBetweenTheReadsOfTheRoutingAndTheSealedHead() {
+    void startsAboveALowerBoundThatWasRaisedBetweenTheReadsOfTheRoutingAndTheSealedHead() {
         long lostId = cluster.bumpSentinel();
-        var ana = new SimulatedTablet(simulation, "ana");
+        var ana = new SimulatedClient(simulation, "ana");
         cluster.runBeforeNextHeadRead(() -> {
-            cluster.putRuleSet(cluster.getRouting().withFloorAtLeast(lostId));
+            cluster.putRuleSet(cluster.getRouting().withLowerBoundAtLeast(lostId));
             oldStream.sealLog();
         });
 
-        ana.connectTo(simulation.hubs.get(0));
+        ana.connectTo(simulation.actors.get(0));
         simulation.deliverMessages();
         assertThat(ana.receivedWrites).isEmpty();
         publishOn(newStream);
@@ -151,7 +151,7 @@ class UnroutedStreamTest {
         simulation.deliverMessages();
     }
 
-    private long confirmEdit(SimulatedTablet ana, ModelStream routedStream) {
+    private long confirmEdit(SimulatedClient ana, ModelStream routedStream) {
         simulation.source.writeDocument("jobs", "1", "ana", "closed");
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
         simulation.deliverMessages();

@@ -167,7 +167,7 @@ public final class CursorRouter {
                         SpoolError.SPOOL_AWAITED,
                         """
                 The source cannot continue from counter=%d (%s), but the spools of nodes=%s may hold the events and do not \
-                answer. Tablets stay at the last checkpoint. Remedy: start those nodes or repair their disks. If they are \
+                answer. Clients stay at the last checkpoint. Remedy: start those nodes or repair their disks. If they are \
                 lost, remove them or run `stream resnapshot` for streamId=%s.\
                 """.formatted(position.counter(), cause.getCode(), awaited, streamId),
                         cause);

@@ -10,8 +10,8 @@ import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.ResumePoint;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ChangeEvent;
 import java.time.Duration;
@@ -221,14 +221,16 @@ public final class SpoolMethods {
 
     /** Indexed by version minus 1. Version 2, of feature level 3, chains reads and compresses a backlog. */
     static final List<RpcMethod<ReadRequest, ReadReply>> READ_EVENTS = List.of(
-            createReadMethod("ingest.readEvents", 1, Lane.FEED), createReadMethod("ingest.readEvents", 2, Lane.FEED));
+            createReadMethod("ingest.readEvents", 1, TrafficClass.FEED),
+            createReadMethod("ingest.readEvents", 2, TrafficClass.FEED));
 
     static final List<RpcMethod<ReadRequest, ReadReply>> READ_BACKLOG = List.of(
-            createReadMethod("ingest.readBacklog", 1, Lane.BULK), createReadMethod("ingest.readBacklog", 2, Lane.BULK));
+            createReadMethod("ingest.readBacklog", 1, TrafficClass.BULK),
+            createReadMethod("ingest.readBacklog", 2, TrafficClass.BULK));
 
     static final RpcMethod<HeadRequest, Optional<SentinelId>> AWAIT_HEAD = new RpcMethod<>(
             "ingest.awaitHead",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             new Codec<>(HeadRequest::writeTo, HeadRequest::readFrom),
             new Codec<>(
                     (head, writer) -> writeOptional(head.orElse(null), SentinelId::writeTo, writer),
@@ -237,27 +239,30 @@ public final class SpoolMethods {
     /** Returns whether the spool has a live reader that will deliver those events. */
     static final RpcMethod<SilenceReport, Boolean> REPORT_SILENCE = new RpcMethod<>(
             "ingest.reportSilence",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             new Codec<>(SilenceReport::writeTo, SilenceReport::readFrom),
             Codec.ofJson(Boolean.class));
 
     static final RpcMethod<StreamPosition, Boolean> REPORT_POSITION = new RpcMethod<>(
-            "ingest.reportPosition", Lane.CONTROL, Codec.ofJson(StreamPosition.class), RpcMethod.ACKNOWLEDGEMENT);
+            "ingest.reportPosition",
+            TrafficClass.CONTROL,
+            Codec.ofJson(StreamPosition.class),
+            RpcMethod.ACKNOWLEDGEMENT);
 
     static final RpcMethod<Boolean, PeerState> GET_STATE = new RpcMethod<>(
             "ingest.getState",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             RpcMethod.ACKNOWLEDGEMENT,
             new Codec<>(PeerState::writeTo, PeerState::readFrom));
 
     static final RpcMethod<OfferRequest, Offer> OFFER_SEGMENTS = new RpcMethod<>(
-            "ingest.offerSegments", Lane.BULK, Codec.ofJson(OfferRequest.class), Codec.ofJson(Offer.class));
+            "ingest.offerSegments", TrafficClass.BULK, Codec.ofJson(OfferRequest.class), Codec.ofJson(Offer.class));
 
     static final RpcMethod<BlockRequest, Bytes> READ_BLOCKS =
-            new RpcMethod<>("ingest.readBlocks", Lane.BULK, Codec.ofJson(BlockRequest.class), Codec.BYTES);
+            new RpcMethod<>("ingest.readBlocks", TrafficClass.BULK, Codec.ofJson(BlockRequest.class), Codec.BYTES);
 
     public static final RpcMethod<Boolean, SpoolStatus> GET_STATUS = new RpcMethod<>(
-            "ingest.getStatus", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SpoolStatus.class));
+            "ingest.getStatus", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SpoolStatus.class));
 
     /** Receives the handlers of the methods. */
     public interface Registry {
@@ -266,12 +271,14 @@ public final class SpoolMethods {
 
     private SpoolMethods() {}
 
-    private static RpcMethod<ReadRequest, ReadReply> createReadMethod(String name, int version, Lane lane) {
-        Codec<List<ChangeEvent>> events = version > 1 && lane == Lane.BULK ? EventCodec.COMPRESSED : EventCodec.PLAIN;
+    private static RpcMethod<ReadRequest, ReadReply> createReadMethod(
+            String name, int version, TrafficClass trafficClass) {
+        Codec<List<ChangeEvent>> events =
+                version > 1 && trafficClass == TrafficClass.BULK ? EventCodec.COMPRESSED : EventCodec.PLAIN;
         return new RpcMethod<>(
                 name,
                 version,
-                lane,
+                trafficClass,
                 new Codec<>(ReadRequest::writeTo, ReadRequest::readFrom),
                 new Codec<>(
                         (reply, writer) -> reply.writeTo(writer, events),

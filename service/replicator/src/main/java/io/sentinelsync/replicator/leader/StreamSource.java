@@ -53,7 +53,7 @@ public final class StreamSource {
         Metadata metadata = context.cluster().metadata();
         evaluator = new DocumentEvaluator(
                         rules::evaluateDocument,
-                        () -> SentinelEpoch.readFrom(metadata.getSnapshot()),
+                        () -> SentinelEpoch.readFrom(metadata.getView()),
                         () -> SentinelEpoch.readFrom(metadata.readLatest().join()))
                 .withCompression(new RowCompressor(
                         streamId, metadata, context.resources().getBlockingPool())::compressRow);

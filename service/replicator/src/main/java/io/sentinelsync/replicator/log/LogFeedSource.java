@@ -85,12 +85,12 @@ public final class LogFeedSource implements FeedSource {
 
     @Override
     public CompletableFuture<StreamHead> readLatestHead() {
-        return commitBarrier().thenApply(this::getVerifiedHead);
+        return commitNoOp().thenApply(this::getVerifiedHead);
     }
 
-    private CompletableFuture<ReplicatedLog> commitBarrier() {
+    private CompletableFuture<ReplicatedLog> commitNoOp() {
         return openLog.get()
-                .map(log -> log.commitBarrier().thenApply(unused -> log))
+                .map(log -> log.commitNoOp().thenApply(unused -> log))
                 .orElseGet(() -> CompletableFuture.failedFuture(createUnavailableError()));
     }
 

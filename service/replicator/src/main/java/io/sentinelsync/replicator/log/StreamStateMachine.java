@@ -125,13 +125,13 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     }
 
     @Override
-    public long writeSnapshot(Path directory) {
+    public long writeRaftSnapshot(Path directory) {
         index.createCheckpoint(directory);
         return state.head().position().index();
     }
 
     @Override
-    public void installSnapshot(Path directory) throws IOException {
+    public void installRaftSnapshot(Path directory) throws IOException {
         replaceState(directory);
     }
 

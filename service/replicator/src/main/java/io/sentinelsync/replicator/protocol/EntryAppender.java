@@ -108,7 +108,7 @@ final class EntryAppender {
     Reason findStall(long nowNanos) {
         if (log.getUncommittedCount() > 0 && nowNanos - logProgressNanos >= stallTimeoutNanos) {
             return Reason.of(ReplicatorError.LOG_COMMIT_TIMEOUT, """
-                    The stream's log has committed nothing for waitSeconds=%d, so tablets stay at the last checkpoint. \
+                    The stream's log has committed nothing for waitSeconds=%d, so clients stay at the last checkpoint. \
                     Remedy: check the disks and the network of the stream's members.\
                     """.formatted(
                             NANOSECONDS.toSeconds(nowNanos - logProgressNanos)));

@@ -42,11 +42,11 @@ final class PendingRanges {
     /** Returns the range that contains the document of {@code collection} at {@code indexKey}. */
     @Nullable
     PendingRange findRange(String collection, Bytes indexKey) {
-        Map.Entry<Bytes, PendingRange> floor = rangesByStart.floorEntry(indexKey);
-        return floor != null
-                        && floor.getValue().collection().equals(collection)
-                        && floor.getValue().keys().containsKey(IndexKeys.decodeDocumentKey(indexKey))
-                ? floor.getValue()
+        Map.Entry<Bytes, PendingRange> preceding = rangesByStart.floorEntry(indexKey);
+        return preceding != null
+                        && preceding.getValue().collection().equals(collection)
+                        && preceding.getValue().keys().containsKey(IndexKeys.decodeDocumentKey(indexKey))
+                ? preceding.getValue()
                 : null;
     }
 

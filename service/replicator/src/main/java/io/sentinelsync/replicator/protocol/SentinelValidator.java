@@ -23,7 +23,7 @@ final class SentinelValidator {
      * Returns null if {@code event} is a valid direct successor of {@code previous}.
      *
      * @param highestCounter the checkpoint counter of the stream's last accepted event
-     * @param counterAtIssue for an own barrier, the highest checkpoint counter or floor that was known at its issue, else 0
+     * @param counterAtIssue for an own barrier, the highest checkpoint counter or lower bound that was known at its issue, else 0
      */
     @Nullable
     Reason findProblem(
@@ -33,7 +33,8 @@ final class SentinelValidator {
             if (lastDamage != null && next.document().epoch() <= lastDamage.epoch()) {
                 return reportDamage(lastDamage);
             }
-            // A floor can be a fence that the writer has yet to pass, so a barrier below a fence proves no restore.
+            // A lower bound can be a fence that the writer has yet to pass, so a barrier below a fence proves no
+            // restore.
             boolean isAboveFences =
                     next.document().getCheckpointCounter() >= event.knownEpoch().computeCounterAboveFences();
             long passedCounter = isAboveFences ? Math.max(highestCounter, counterAtIssue) : highestCounter;

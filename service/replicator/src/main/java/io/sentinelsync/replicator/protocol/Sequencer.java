@@ -105,7 +105,7 @@ final class Sequencer {
         replaceRecord(indexKey, previous, current);
     }
 
-    /** Applies an accepted sentinel event. Requests are not kept during a snapshot, whose end reaches every tablet. */
+    /** Applies an accepted sentinel event. Requests are not kept during a snapshot, whose end reaches every client. */
     void observeSentinel(SentinelDocument sentinel) {
         checkState(
                 sentinel.getCheckpointCounter() > highestCounter,
@@ -126,12 +126,12 @@ final class Sequencer {
 
     /**
      * Makes the sentinel event that was just observed a checkpoint, which also ends a snapshot (I4). Returns false if
-     * its ID does not cover every operation or is not above {@code floorCheckpointId}; a later event then does.
+     * its ID does not cover every operation or is not above {@code checkpointLowerBound}; a later event then does.
      */
-    boolean createCheckpoint(long floorCheckpointId) {
+    boolean createCheckpoint(long checkpointLowerBound) {
         long id = CheckpointIds.fromCounter(highestCounter);
-        if (id <= floorCheckpointId) {
-            // A tablet may already hold this ID from a retired stream, so an answer with it could be early.
+        if (id <= checkpointLowerBound) {
+            // A client may already hold this ID from a retired stream, so an answer with it could be early.
             unansweredRequests.clear();
             return false;
         }

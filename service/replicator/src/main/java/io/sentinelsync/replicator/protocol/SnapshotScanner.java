@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * its scope.
  *
  * <p>A collection that appears while the stream is STREAMING is scanned too. If inserts created it, the scan finds no
- * difference and tablets notice nothing. A difference means an unreported rename or drop, and causes a re-snapshot. The
+ * difference and clients notice nothing. A difference means an unreported rename or drop, and causes a re-snapshot. The
  * keys that {@link TruncationDetector} misses in the source are verified in the same way.
  */
 final class SnapshotScanner {

@@ -42,7 +42,7 @@ final class SourceContact {
         return failure != null
                 ? failure
                 : Reason.of(ReplicatorError.BARRIER_TIMEOUT, """
-                        No sentinel event has come through the change stream for waitSeconds=%d, so tablets stay at the \
+                        No sentinel event has come through the change stream for waitSeconds=%d, so clients stay at the \
                         last checkpoint. Remedy: check that the source accepts writes and delivers change events. \
                         A source that is skipping a backlog of writes to other collections needs no action.\
                         """.formatted(

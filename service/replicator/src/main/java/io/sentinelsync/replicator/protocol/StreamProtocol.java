@@ -56,7 +56,7 @@ public final class StreamProtocol {
     private final SnapshotTransitions snapshots;
     private final SentinelValidator validator;
     private ResourceLimits limits;
-    private long floorCheckpointId;
+    private long checkpointLowerBound;
     private long ruleSetCounter;
     private boolean hasPublishedOwnBarrier;
     private @Nullable Reason suspension;
@@ -238,12 +238,12 @@ public final class StreamProtocol {
      * Reports checkpoints of other streams of the rule set. A barrier that is issued afterwards and is not above them
      * reveals a restore from backup that this stream's own position preceded.
      *
-     * @param floorId the final checkpoint of the last retired stream; only higher ones are published
+     * @param lowerBound the final checkpoint of the last retired stream; only higher ones are published
      * @param otherCheckpointId a checkpoint that another stream has published, or 0
      */
-    public void observeRuleSet(long floorId, long otherCheckpointId) {
-        floorCheckpointId = Math.max(floorCheckpointId, floorId);
-        long counter = CheckpointIds.toCounter(Math.max(floorId, otherCheckpointId));
+    public void observeRuleSet(long lowerBound, long otherCheckpointId) {
+        checkpointLowerBound = Math.max(checkpointLowerBound, lowerBound);
+        long counter = CheckpointIds.toCounter(Math.max(lowerBound, otherCheckpointId));
         if (counter > ruleSetCounter && counter > sequencer.getHighestCounter()) {
             barriers.requestBarrier();
         }
@@ -270,7 +270,7 @@ public final class StreamProtocol {
         areChangesPaused = isPaused;
     }
 
-    /** Applies events without publishing them while the floor of {@link #observeRuleSet} is not known yet. */
+    /** Applies events without publishing them while the lower bound of {@link #observeRuleSet} is not known yet. */
     public void setCheckpointsPaused(boolean isPaused) {
         if (areCheckpointsPaused && !isPaused) {
             barriers.requestBarrier();
@@ -386,7 +386,7 @@ public final class StreamProtocol {
         if (!areCheckpointsPaused
                 && scanner.allowsCheckpoint(nowNanos)
                 && fences.admitCheckpoint(event.knownEpoch(), sentinel.getCheckpointCounter(), nowNanos)
-                && sequencer.createCheckpoint(floorCheckpointId)) {
+                && sequencer.createCheckpoint(checkpointLowerBound)) {
             boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
             if (isFirstOfTerm) {
                 hasPublishedOwnBarrier = true;
@@ -395,7 +395,7 @@ public final class StreamProtocol {
             if (!isStreaming) {
                 log.recordOnCommit(scanner.describeCompletion());
             }
-            if (isFirstOfTerm || !isStreaming || isAtOrBelowFloor()) {
+            if (isFirstOfTerm || !isStreaming || isAtOrBelowLowerBound()) {
                 entries.appendEntry(nowNanos);
             }
         }
@@ -464,7 +464,7 @@ public final class StreamProtocol {
         }
         if (!position.hasPosition()
                 || needsSentinelEvent
-                || isAtOrBelowFloor()
+                || isAtOrBelowLowerBound()
                 || (sequencer.getState() != StreamState.STREAMING && scanner.isComplete())
                 || (!areScansPaused && scanner.canStartRead(nowNanos))) {
             barriers.requestSentinelEvent();
@@ -506,8 +506,9 @@ public final class StreamProtocol {
         }
     }
 
-    private boolean isAtOrBelowFloor() {
-        return sequencer.getState() == StreamState.STREAMING && sequencer.getLoggedCheckpointId() <= floorCheckpointId;
+    private boolean isAtOrBelowLowerBound() {
+        return sequencer.getState() == StreamState.STREAMING
+                && sequencer.getLoggedCheckpointId() <= checkpointLowerBound;
     }
 
     private long getHighestKnownCounter() {

@@ -8,8 +8,8 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +19,7 @@ public final class ScanMethods {
     /** The response is empty if the worker has started no read for the request after a while. */
     public static final RpcMethod<ReadRequest, Optional<ChunkDigest>> READ_CHUNK = new RpcMethod<>(
             "scan.readChunk",
-            Lane.BULK,
+            TrafficClass.BULK,
             new Codec<>(
                     (request, writer) -> request.chunk()
                             .writeTo(writer.writeLong(request.streamId().value())),
@@ -29,11 +29,11 @@ public final class ScanMethods {
                     reader -> reader.readList(ChunkDigest::readFrom).stream().findFirst()));
 
     public static final RpcMethod<RowsRequest, Bytes> READ_ROWS = new RpcMethod<>(
-            "scan.readRows", Lane.BULK, new Codec<>(RowsRequest::writeTo, RowsRequest::readFrom), Codec.BYTES);
+            "scan.readRows", TrafficClass.BULK, new Codec<>(RowsRequest::writeTo, RowsRequest::readFrom), Codec.BYTES);
 
     static final RpcMethod<SplitRequest, List<PendingRange>> SPLIT_COLLECTION = new RpcMethod<>(
             "scan.splitCollection",
-            Lane.BULK,
+            TrafficClass.BULK,
             Codec.ofJson(SplitRequest.class),
             new Codec<>(
                     (ranges, writer) -> writer.writeList(ranges, PendingRange::writeTo),

@@ -145,7 +145,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     @Override
     public List<NodeId> listWorkers() {
-        return cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        return cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.REPLICATOR) && node.acceptsPlacement())
                 .map(NodeRecord::id)
                 .toList();
@@ -158,7 +158,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     @Override
     public boolean sharesScans() {
-        return cluster.metadata().getSnapshot().isEnabled(FeatureLevel.LEVEL_2);
+        return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_2);
     }
 
     @Override
@@ -207,7 +207,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     private StreamEvaluator createEvaluator(StreamId rulesId) {
         Metadata metadata = cluster.metadata();
-        StreamRecord stream = StreamRecord.findByRulesId(metadata.getSnapshot(), rulesId)
+        StreamRecord stream = StreamRecord.findByRulesId(metadata.getView(), rulesId)
                 .or(() -> StreamRecord.findByRulesId(metadata.readLatest().join(), rulesId))
                 .orElseThrow(() -> new ServiceException(
                         ReplicatorError.STREAM_UNAVAILABLE,

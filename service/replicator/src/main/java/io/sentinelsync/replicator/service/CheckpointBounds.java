@@ -1,7 +1,7 @@
 package io.sentinelsync.replicator.service;
 
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -16,21 +16,23 @@ import java.util.concurrent.CompletableFuture;
 final class CheckpointBounds {
     private CheckpointBounds() {}
 
-    /** Fences {@code stream} and raises the floor of its rule set above every checkpoint that it can have published. */
-    static CompletableFuture<MetadataSnapshot> raiseFloor(Metadata metadata, StreamRecord stream) {
+    /** Fences {@code stream} and raises the lower bound of its rule set above every checkpoint that it can have published. */
+    static CompletableFuture<MetadataView> raiseLowerBound(Metadata metadata, StreamRecord stream) {
         var key = RuleSetRecord.TABLE.getKey(stream.ruleSet());
-        return metadata.update((snapshot, changes) -> snapshot.get(key)
+        return metadata.update((metadataView, changes) -> metadataView
+                .get(key)
                 .ifPresent(routing -> changes.put(
                         key,
-                        routing.withFloorAtLeast(
-                                SentinelEpoch.fenceStreams(List.of(stream.id()), snapshot, changes)))));
+                        routing.withLowerBoundAtLeast(
+                                SentinelEpoch.fenceStreams(List.of(stream.id()), metadataView, changes)))));
     }
 
     /** The fence of a deleted stream stays. */
-    static CompletableFuture<MetadataSnapshot> liftFence(Metadata metadata, StreamFence fence) {
-        return metadata.update((snapshot, changes) -> {
-            if (snapshot.get(StreamRecord.TABLE.getKey(fence.streamId())).isPresent()) {
-                changes.put(SentinelEpoch.KEY, SentinelEpoch.readFrom(snapshot).liftFence(fence));
+    static CompletableFuture<MetadataView> liftFence(Metadata metadata, StreamFence fence) {
+        return metadata.update((metadataView, changes) -> {
+            if (metadataView.get(StreamRecord.TABLE.getKey(fence.streamId())).isPresent()) {
+                changes.put(
+                        SentinelEpoch.KEY, SentinelEpoch.readFrom(metadataView).liftFence(fence));
             }
         });
     }

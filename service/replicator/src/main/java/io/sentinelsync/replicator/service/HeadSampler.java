@@ -1,7 +1,7 @@
 package io.sentinelsync.replicator.service;
 
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
@@ -37,8 +37,8 @@ public final class HeadSampler implements AutoCloseable {
     }
 
     private void recordSample() {
-        MetadataSnapshot snapshot = metadata.getSnapshot();
-        if (!metadata.isCoordinator() || snapshot.list(StreamRecord.TABLE).isEmpty()) {
+        MetadataView metadataView = metadata.getView();
+        if (!metadata.isCoordinator() || metadataView.list(StreamRecord.TABLE).isEmpty()) {
             return;
         }
         try {

@@ -3,7 +3,7 @@ package io.sentinelsync.replicator.service;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +27,7 @@ public record HeadTimeline(List<Sample> samples) {
         samples = List.copyOf(samples);
     }
 
-    static HeadTimeline readFrom(MetadataSnapshot metadata) {
+    static HeadTimeline readFrom(MetadataView metadata) {
         return metadata.get(KEY).orElseGet(() -> new HeadTimeline(List.of()));
     }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -80,7 +80,7 @@ final class LeaderTerm implements AutoCloseable {
     private boolean isStallReported;
     private CompletableFuture<?> recoveryProof = CompletableFuture.allOf();
     private CompletableFuture<?> handover = CompletableFuture.allOf();
-    private CompletableFuture<Boolean> floorUpdate = CompletableFuture.completedFuture(false);
+    private CompletableFuture<Boolean> lowerBoundUpdate = CompletableFuture.completedFuture(false);
     private CompletableFuture<?> fenceLift = CompletableFuture.allOf();
     private CompletableFuture<?> ruleSetProbe = CompletableFuture.allOf();
 
@@ -207,13 +207,13 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private void updateProtocol(StreamLeader current, boolean isViewStale) {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         metadata.get(StreamRecord.TABLE.getKey(stream.id())).ifPresent(current::observeRules);
         boolean isSealRequested = metadata.get(StreamRecord.TABLE.getKey(stream.id()))
                 .map(StreamRecord::sealRequested)
                 .orElse(false);
-        long floorId = metadata.get(RuleSetRecord.TABLE.getKey(stream.ruleSet()))
-                .map(RuleSetRecord::floorCheckpointId)
+        long lowerBound = metadata.get(RuleSetRecord.TABLE.getKey(stream.ruleSet()))
+                .map(RuleSetRecord::checkpointLowerBound)
                 .orElse(0L);
         diskBytes = log.getLogBytes() + member.getIndexBytes();
         boolean shouldSeal = isSealRequested && prepareSeal(metadata);
@@ -224,10 +224,10 @@ final class LeaderTerm implements AutoCloseable {
             storageStall = storageStalls.findStall(
                     storageLag, member.getState().head().hasIncompleteSnapshot(), System.nanoTime());
         }
-        OptionalLong recoveryFloorId = recoveryFence.findFloorId();
+        OptionalLong recoveryLowerBoundId = recoveryFence.findLowerBoundId();
         current.callProtocol((protocol, nowNanos) -> {
-            protocol.observeRuleSet(Math.max(floorId, recoveryFloorId.orElse(0)), 0);
-            protocol.setCheckpointsPaused(recoveryFloorId.isEmpty());
+            protocol.observeRuleSet(Math.max(lowerBound, recoveryLowerBoundId.orElse(0)), 0);
+            protocol.setCheckpointsPaused(recoveryLowerBoundId.isEmpty());
             protocol.setSuspension(context.sentinel()
                     .findRefusal()
                     .map(Reason::fromFailure)
@@ -254,21 +254,21 @@ final class LeaderTerm implements AutoCloseable {
 
     /**
      * Returns whether the log may be sealed now. A sealed head bounds what clients have seen, so it must not be from before
-     * a lost suffix. A stream that cannot publish never rules that out, and so raises the rule set's floor over the suffix.
+     * a lost suffix. A stream that cannot publish never rules that out, and so raises the rule set's lower bound over the suffix.
      */
-    private boolean prepareSeal(MetadataSnapshot metadata) {
+    private boolean prepareSeal(MetadataView metadata) {
         if (!log.isRecoveryUnverified() || member.getState().head().checkpointId() == 0) {
             return true;
         }
-        if (!floorUpdate.isDone()) {
+        if (!lowerBoundUpdate.isDone()) {
             return false;
         }
-        if (floorUpdate.join()) {
+        if (lowerBoundUpdate.join()) {
             return true;
         }
         if (metadata.isEnabled(FeatureLevel.LEVEL_3)) {
-            floorUpdate = CheckpointBounds.raiseFloor(cluster.metadata(), stream)
-                    .thenApply(snapshot -> true)
+            lowerBoundUpdate = CheckpointBounds.raiseLowerBound(cluster.metadata(), stream)
+                    .thenApply(metadataView -> true)
                     .exceptionally(cause -> {
                         LOG.warn(
                                 "Retrying the seal of streamId={}: {}",
@@ -301,7 +301,7 @@ final class LeaderTerm implements AutoCloseable {
 
     /** Best effort: a stream never waits for another stream of its rule set. */
     private CompletableFuture<?> probeRuleSet(StreamLeader current) {
-        return CompletableFuture.allOf(cluster.metadata().getSnapshot().list(StreamRecord.TABLE).stream()
+        return CompletableFuture.allOf(cluster.metadata().getView().list(StreamRecord.TABLE).stream()
                 .filter(other ->
                         other.ruleSet().equals(stream.ruleSet()) && !other.id().equals(stream.id()))
                 .map(other -> ReplicatorRpc.callMembers(cluster, other.id(), ReplicatorRpc.PROBE_MEMBER, probe -> false)

@@ -32,8 +32,8 @@ final class RecoveryFence {
     }
 
     /** Returns the ID that new checkpoints must exceed, or nothing while the stream must publish none. Call it periodically. */
-    OptionalLong findFloorId() {
-        if (!log.isRecoveryUnverified() || !metadata.getSnapshot().isEnabled(FeatureLevel.LEVEL_3)) {
+    OptionalLong findLowerBoundId() {
+        if (!log.isRecoveryUnverified() || !metadata.getView().isEnabled(FeatureLevel.LEVEL_3)) {
             return OptionalLong.of(0);
         }
         if (attempt == null || attempt.isCompletedExceptionally()) {

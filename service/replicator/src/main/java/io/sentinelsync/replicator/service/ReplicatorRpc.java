@@ -9,8 +9,8 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.replicator.StreamStatus;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.rules.OutputTable;
 import java.time.Duration;
 import java.util.List;
@@ -23,17 +23,17 @@ final class ReplicatorRpc {
 
     /** Any member answers; only the leader's answer names a leader. */
     static final RpcMethod<StreamId, StreamStatus> GET_STATUS =
-            new RpcMethod<>("replicator.getStatus", Lane.CONTROL, STREAM_ID, Codec.ofJson(StreamStatus.class));
+            new RpcMethod<>("replicator.getStatus", TrafficClass.CONTROL, STREAM_ID, Codec.ofJson(StreamStatus.class));
 
     static final RpcMethod<StreamId, MemberProbe> PROBE_MEMBER =
-            new RpcMethod<>("replicator.probeMember", Lane.CONTROL, STREAM_ID, Codec.ofJson(MemberProbe.class));
+            new RpcMethod<>("replicator.probeMember", TrafficClass.CONTROL, STREAM_ID, Codec.ofJson(MemberProbe.class));
 
     static final RpcMethod<StreamId, Boolean> REQUEST_RESNAPSHOT =
-            new RpcMethod<>("replicator.requestResnapshot", Lane.CONTROL, STREAM_ID, RpcMethod.ACKNOWLEDGEMENT);
+            new RpcMethod<>("replicator.requestResnapshot", TrafficClass.CONTROL, STREAM_ID, RpcMethod.ACKNOWLEDGEMENT);
 
     /** Needs feature level 2. */
-    static final RpcMethod<StreamId, RowCount[]> ESTIMATE_ROW_COUNTS =
-            new RpcMethod<>("replicator.estimateRowCounts", Lane.BULK, STREAM_ID, Codec.ofJson(RowCount[].class));
+    static final RpcMethod<StreamId, RowCount[]> ESTIMATE_ROW_COUNTS = new RpcMethod<>(
+            "replicator.estimateRowCounts", TrafficClass.BULK, STREAM_ID, Codec.ofJson(RowCount[].class));
 
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
@@ -59,7 +59,7 @@ final class ReplicatorRpc {
 
     static List<Member> listMembers(ClusterClient cluster, StreamId streamId) {
         return cluster.metadata()
-                .getSnapshot()
+                .getView()
                 .get(StreamPlacement.TABLE.getKey(streamId))
                 .map(StreamPlacement::members)
                 .orElse(List.of());

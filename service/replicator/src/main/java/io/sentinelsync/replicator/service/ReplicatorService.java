@@ -9,7 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.BackgroundBudget;
@@ -116,7 +116,7 @@ public final class ReplicatorService implements AutoCloseable {
         registerHandlers(cluster.rpc());
         // The timer retries deletions that metadata could not confirm, and finds corrupted indexes.
         PeriodicTasks.scheduleTask(executor, this::queueReconciliation, 1, 1, SECONDS);
-        subscription = cluster.metadata().subscribe(snapshot -> queueReconciliation());
+        subscription = cluster.metadata().subscribe(metadataView -> queueReconciliation());
     }
 
     @Override
@@ -189,7 +189,7 @@ public final class ReplicatorService implements AutoCloseable {
         if (isReconciliationQueued.compareAndSet(false, true) && !executor.isShutdown()) {
             executor.execute(() -> {
                 isReconciliationQueued.set(false);
-                reconcileMembers(cluster.metadata().getSnapshot(), Set.of());
+                reconcileMembers(cluster.metadata().getView(), Set.of());
             });
         }
     }
@@ -199,7 +199,7 @@ public final class ReplicatorService implements AutoCloseable {
      *
      * @param deletableStreams streams that were already unassigned when a linearizable read of metadata started
      */
-    private void reconcileMembers(MetadataSnapshot metadata, Set<StreamId> deletableStreams) {
+    private void reconcileMembers(MetadataView metadata, Set<StreamId> deletableStreams) {
         try {
             Set<StreamId> unassignedStreams = new HashSet<>(storedStreams);
             for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {

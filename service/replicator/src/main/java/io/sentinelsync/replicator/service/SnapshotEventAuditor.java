@@ -4,8 +4,8 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
 import io.sentinelsync.cluster.metadata.MetadataTable;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
@@ -68,14 +68,14 @@ final class SnapshotEventAuditor {
                         .forEach(event -> events.recordEvent(event.toErrorCode(), streamId, event.message()));
                 hasAudited = true;
             });
-        } else if (!findCoverage(cluster.metadata().getSnapshot()).equals(Optional.of(coverage))) {
+        } else if (!findCoverage(cluster.metadata().getView()).equals(Optional.of(coverage))) {
             step = events.flushEvents()
                     .thenComposeAsync(unused -> cluster.metadata()
                             .update((metadata, changes) -> storeCoverage(coverage, metadata, changes)));
         }
     }
 
-    private List<Reason> listMissingEvents(MetadataSnapshot metadata) {
+    private List<Reason> listMissingEvents(MetadataView metadata) {
         long count = initial.resnapshotCount();
         // Earlier releases stored no coverage.
         Coverage coverage = findCoverage(metadata).orElse(new Coverage(streamId, count, true));
@@ -101,7 +101,7 @@ final class SnapshotEventAuditor {
     }
 
     /** Returns the codes of the stream's events, except those that this leader has recorded. */
-    private List<String> listEarlierCodes(MetadataSnapshot metadata) {
+    private List<String> listEarlierCodes(MetadataView metadata) {
         return metadata.list(ClusterEvent.TABLE).stream()
                 .filter(event -> streamId.equals(event.streamId()))
                 .filter(event ->
@@ -110,11 +110,11 @@ final class SnapshotEventAuditor {
                 .toList();
     }
 
-    private Optional<Coverage> findCoverage(MetadataSnapshot metadata) {
+    private Optional<Coverage> findCoverage(MetadataView metadata) {
         return metadata.get(Coverage.TABLE.getKey(streamId));
     }
 
-    private static void storeCoverage(Coverage coverage, MetadataSnapshot metadata, MetadataChanges changes) {
+    private static void storeCoverage(Coverage coverage, MetadataView metadata, MetadataChanges changes) {
         changes.put(Coverage.TABLE.getKey(coverage.streamId()), coverage);
         metadata.list(Coverage.TABLE).stream()
                 .map(Coverage::streamId)

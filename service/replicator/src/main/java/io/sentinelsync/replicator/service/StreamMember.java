@@ -132,7 +132,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         StreamProgress progress = getState().progress();
         return progress.state() == StreamState.RETIRED
                 ? measured
-                : HeadTimeline.readFrom(context.cluster().metadata().getSnapshot())
+                : HeadTimeline.readFrom(context.cluster().metadata().getView())
                         .correctHealth(measured, progress.highestCounter(), System.currentTimeMillis());
     }
 
@@ -162,7 +162,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         int revision = getState().progress().rules().applied();
         MetadataKey<StreamRecord> key = StreamRecord.TABLE.getKey(stream.id());
         Metadata metadata = context.cluster().metadata();
-        StreamRecord local = metadata.getSnapshot().get(key).orElse(stream);
+        StreamRecord local = metadata.getView().get(key).orElse(stream);
         StreamRecord current = local.findRevision(revision).isPresent()
                 ? local
                 : metadata.readLatest().join().get(key).orElse(local);
@@ -226,7 +226,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     public List<LogRetention.LogReader> listLogReaders() {
         Liveness liveness = context.cluster().liveness();
         // A node with no partitions reports Long.MAX_VALUE, and must not count as a surviving copy.
-        return context.cluster().metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        return context.cluster().metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.STORAGE))
                 .map(node -> new LogRetention.LogReader(
                         publisher.getStorageProgress(node.id()),
@@ -244,7 +244,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     @Override
     public long getLogShareBytes() {
         return context.diskBudget()
-                .getLogShareBytes((int) context.cluster().metadata().getSnapshot().list(StreamPlacement.TABLE).stream()
+                .getLogShareBytes((int) context.cluster().metadata().getView().list(StreamPlacement.TABLE).stream()
                         .filter(placement ->
                                 placement.hasMember(context.cluster().nodeId()))
                         .count());

@@ -162,7 +162,7 @@ public final class IndexBenchmark {
         long hash = new SplittableRandom(document + version).nextLong();
         String id = "65f1c2aa" + HexFormat.of().toHexDigits(document << Byte.SIZE);
         var row = new Row(
-                collection + "|0[\"tablet-" + Math.floorMod(document * 2_654_435_761L, 400_000) + "\"]",
+                collection + "|0[\"client-" + Math.floorMod(document * 2_654_435_761L, 400_000) + "\"]",
                 new RowKey(collection, id, "").encode(),
                 Bytes.EMPTY,
                 hash);

@@ -199,11 +199,11 @@ class StreamStateMachineTest {
         appendVersions(3);
         log.close();
         Path snapshot = directory.resolve("snapshot");
-        long snapshotIndex = stateMachine.writeSnapshot(snapshot);
+        long snapshotIndex = stateMachine.writeRaftSnapshot(snapshot);
         var otherIndex = new RocksIndex(resources, directory.resolve("other"), Runnable::run);
 
         try (var other = new StreamStateMachine(otherIndex, MAX_LOG_BYTES, Runnable::run, owner)) {
-            other.installSnapshot(snapshot);
+            other.installRaftSnapshot(snapshot);
             assertThat(other.getState()).isEqualTo(stateMachine.getState());
             assertThat(other.getDurableIndex()).isEqualTo(snapshotIndex);
             assertThat(otherIndex.readValue(KEY)).isEqualTo(encodeVersion(3));

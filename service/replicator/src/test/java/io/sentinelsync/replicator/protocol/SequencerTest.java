@@ -62,13 +62,13 @@ class SequencerTest {
     }
 
     @Test
-    void neverAnswersWithIdAtOrBelowFloorOfRuleSet() {
-        long floorCheckpointId = CheckpointIds.fromCounter(11);
+    void neverAnswersWithIdAtOrBelowLowerBoundOfRuleSet() {
+        long checkpointLowerBound = CheckpointIds.fromCounter(11);
 
         observeSentinel(11, REQUEST);
-        assertThat(sequencer.createCheckpoint(floorCheckpointId)).isFalse();
+        assertThat(sequencer.createCheckpoint(checkpointLowerBound)).isFalse();
         observeSentinel(12);
-        assertThat(sequencer.createCheckpoint(floorCheckpointId)).isTrue();
+        assertThat(sequencer.createCheckpoint(checkpointLowerBound)).isTrue();
 
         assertThat(sequencer.finishEntry(0, null).requests()).isEmpty();
     }

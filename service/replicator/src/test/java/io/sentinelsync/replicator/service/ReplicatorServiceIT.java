@@ -151,7 +151,7 @@ class ReplicatorServiceIT {
                 .matches(failure -> ServiceException.hasCode(failure, ReplicatorError.STREAM_RETIRED));
 
         getMetadata()
-                .update((snapshot, changes) -> changes.remove(StreamRecord.TABLE.getKey(STREAM_ID)))
+                .update((metadata, changes) -> changes.remove(StreamRecord.TABLE.getKey(STREAM_ID)))
                 .join();
         for (ReplicatorNode node : nodes.values()) {
             waitUntil(() -> !Files.exists(node.settings.directory().resolve(STREAM_ID.toString())));
@@ -255,7 +255,7 @@ class ReplicatorServiceIT {
         var revision = new StreamRules(
                 new StreamId(0x123456789abdL), 7, 2, STREAM.rulesText().replace(", notes", ""), Map.of());
         getMetadata()
-                .update((snapshot, changes) -> changes.put(
+                .update((metadata, changes) -> changes.put(
                         StreamRecord.TABLE.getKey(STREAM_ID),
                         STREAM.withHistory(STREAM.getHistoryOrInitial().withRevision(revision, false))))
                 .join();
@@ -270,7 +270,7 @@ class ReplicatorServiceIT {
                         == revision.revision());
         nodes.values().forEach(ReplicatorNode::close);
         getMetadata()
-                .update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM))
+                .update((metadata, changes) -> changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM))
                 .join();
         cluster.stopNodes(0, 1, 2);
         cluster.startNodes(0, 1, 2);
@@ -330,7 +330,7 @@ class ReplicatorServiceIT {
         waitForState(StreamState.STREAMING);
         createClient().requestResnapshot(STREAM_ID).join();
         waitUntil(() -> getMetadata()
-                .getSnapshot()
+                .getView()
                 .list(SnapshotEventAuditor.Coverage.TABLE)
                 .contains(new SnapshotEventAuditor.Coverage(STREAM_ID, 1, true)));
         nodes.values().forEach(node -> node.discardsEvents = true);
@@ -347,7 +347,7 @@ class ReplicatorServiceIT {
         waitForEvent(ReplicatorError.RESNAPSHOT_CAUSE_LOST);
         assertThat(waitForState(StreamState.STREAMING).resnapshotCount()).isEqualTo(3);
         waitUntil(() -> Collections.indexOfSubList(
-                        getMetadata().getSnapshot().list(ClusterEvent.TABLE).stream()
+                        getMetadata().getView().list(ClusterEvent.TABLE).stream()
                                 .map(ClusterEvent::code)
                                 .filter(code -> code.contains("SNAPSHOT"))
                                 .toList(),
@@ -374,7 +374,7 @@ class ReplicatorServiceIT {
 
     private void requestSeal() {
         getMetadata()
-                .update((snapshot, changes) ->
+                .update((metadata, changes) ->
                         changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM.withSealRequested()))
                 .join();
     }
@@ -406,7 +406,7 @@ class ReplicatorServiceIT {
             }
         }
         getMetadata()
-                .update((snapshot, changes) -> changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM))
+                .update((metadata, changes) -> changes.put(StreamRecord.TABLE.getKey(STREAM_ID), STREAM))
                 .join();
     }
 
@@ -465,7 +465,7 @@ class ReplicatorServiceIT {
     }
 
     private void waitForEvent(ErrorCode code) {
-        waitUntil(() -> getMetadata().getSnapshot().list(ClusterEvent.TABLE).stream()
+        waitUntil(() -> getMetadata().getView().list(ClusterEvent.TABLE).stream()
                 .anyMatch(event -> event.code().equals(code.name())));
     }
 

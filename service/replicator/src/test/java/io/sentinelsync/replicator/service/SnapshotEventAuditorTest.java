@@ -49,7 +49,7 @@ class SnapshotEventAuditorTest {
     })
     void recordsEventsThatHistoryLacksAndStoresCoverage(
             StreamState state, Long coveredCount, boolean isEndCovered, String historyCodes, String expectedCodes) {
-        metadata.update((snapshot, changes) -> {
+        metadata.update((metadataView, changes) -> {
             changes.put(StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false));
             if (coveredCount != null) {
                 changes.put(Coverage.TABLE.getKey(STREAM_ID), new Coverage(STREAM_ID, coveredCount, isEndCovered));
@@ -73,7 +73,7 @@ class SnapshotEventAuditorTest {
         auditor.advanceAudit(progress);
 
         assertThat(String.join(" ", recordedCodes)).isEqualTo(expectedCodes);
-        await().untilAsserted(() -> assertThat(metadata.getSnapshot().list(Coverage.TABLE))
+        await().untilAsserted(() -> assertThat(metadata.getView().list(Coverage.TABLE))
                 .containsExactly(new Coverage(STREAM_ID, RESNAPSHOT_COUNT, state == StreamState.STREAMING)));
     }
 }

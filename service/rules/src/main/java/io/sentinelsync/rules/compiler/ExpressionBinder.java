@@ -45,7 +45,7 @@ final class ExpressionBinder {
 
     ExpressionBinder(SelectBinder select) {
         this.select = select;
-        isEdition3 = select.options.dialect() == Dialect.EDITION_3_STREAM;
+        isEdition3 = select.options.dialect() == QueryDialect.EDITION_3_STREAM;
     }
 
     static Expression removeParentheses(Expression expression) {

@@ -69,7 +69,7 @@ record MembershipBinder(SelectBinder select, ExpressionBinder expressions) {
 
     /** A misspelled common table expression is a valid reference to a missing field, which matches nothing. */
     private void warnIfBareName(Expression operand) {
-        if (select.options.dialect() == Dialect.EDITION_3_STREAM
+        if (select.options.dialect() == QueryDialect.EDITION_3_STREAM
                 && operand instanceof Column column
                 && column.getTable() == null) {
             SqlToken name = select.query.getToken(column.getColumnName());
@@ -105,7 +105,7 @@ record MembershipBinder(SelectBinder select, ExpressionBinder expressions) {
             return (Rows) operand;
         }
         // Only edition 3 also iterates over an object or a scalar.
-        Expr json = select.options.dialect() == Dialect.EDITION_3_STREAM
+        Expr json = select.options.dialect() == QueryDialect.EDITION_3_STREAM
                 ? array.json()
                 : new Call(Operator.ARRAY_OR_NULL, array.json());
         return new Rows(new Expr.Field(select.sources.addArray(json), "value"), Conditions.TRUE);

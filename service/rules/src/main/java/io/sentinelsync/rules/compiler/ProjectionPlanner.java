@@ -40,7 +40,7 @@ final class ProjectionPlanner {
         if (items.size() > MAX_COLUMN_COUNT) {
             throw new QueryException("The query exceeds the limit of " + MAX_COLUMN_COUNT + " columns.");
         }
-        boolean isEdition3 = options.dialect() == Dialect.EDITION_3_STREAM;
+        boolean isEdition3 = options.dialect() == QueryDialect.EDITION_3_STREAM;
         List<String> names = items.stream()
                 .filter(Output.class::isInstance)
                 .map(item -> ((Output) item).requireName())

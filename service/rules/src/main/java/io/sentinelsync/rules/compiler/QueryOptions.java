@@ -10,7 +10,7 @@ import java.util.function.ObjIntConsumer;
  * @param warnings receives a message and its character offset in the query
  */
 record QueryOptions(
-        Dialect dialect,
+        QueryDialect dialect,
         String database,
         boolean hasFixedJsonExtract,
         Map<String, ParsedQuery> commonTables,

@@ -23,16 +23,16 @@ record ReferenceBinder(SelectBinder select) {
             return bindRelationColumn(select.scope.getDefaultRelation(name), name);
         }
         SqlToken table = select.query.getToken(column.getTable().getFullyQualifiedName());
-        Dialect dialect = select.options.dialect();
-        if (dialect == Dialect.LEGACY_DATA && table.getName().equals("bucket")) {
+        QueryDialect dialect = select.options.dialect();
+        if (dialect == QueryDialect.LEGACY_DATA && table.getName().equals("bucket")) {
             return new Expr.Field(Sources.BUCKET, name.getName());
         }
-        if (dialect == Dialect.LEGACY_PARAMETERS && table.getName().equals("token_parameters")) {
+        if (dialect == QueryDialect.LEGACY_PARAMETERS && table.getName().equals("token_parameters")) {
             return name.getName().equals("user_id")
                     ? USER_ID
                     : new Parameter(ParameterKind.AUTH, List.of("parameters", name.getExactName()));
         }
-        if (dialect == Dialect.LEGACY_PARAMETERS && table.getName().equals("user_parameters")) {
+        if (dialect == QueryDialect.LEGACY_PARAMETERS && table.getName().equals("user_parameters")) {
             return new Parameter(ParameterKind.CONNECTION, List.of(name.getExactName()));
         }
         return bindRelationColumn(select.scope.getRelation(table), name);
@@ -46,8 +46,8 @@ record ReferenceBinder(SelectBinder select) {
             return bindMetadataFunction(qualifier, name);
         }
         String function = qualifier.getName() + "." + name.getName();
-        Dialect dialect = select.options.dialect();
-        if (dialect == Dialect.LEGACY_DATA
+        QueryDialect dialect = select.options.dialect();
+        if (dialect == QueryDialect.LEGACY_DATA
                 || dialect.isStream() == qualifier.getName().equals("request")) {
             throw name.createError(
                     function + "() is not available here. Streams use auth, connection and subscription; "
@@ -104,7 +104,7 @@ record ReferenceBinder(SelectBinder select) {
             return new Expr.Field(source, name.getName());
         }
         boolean isSuffix = name.getName().equals("_table_suffix")
-                && select.options.dialect() != Dialect.EDITION_3_STREAM
+                && select.options.dialect() != QueryDialect.EDITION_3_STREAM
                 && select.sources.getCollection(source).isPrefix();
         return isSuffix ? createSuffix(source) : new Expr.Field(source, name.getExactName());
     }

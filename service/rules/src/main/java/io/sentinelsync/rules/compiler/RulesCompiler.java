@@ -108,7 +108,7 @@ public final class RulesCompiler {
                     "Stream '%s' must have exactly one of query and queries. For no rows, write queries: []."
                             .formatted(name));
         }
-        Dialect dialect = config.edition() == 3 ? Dialect.EDITION_3_STREAM : Dialect.EDITION_2_STREAM;
+        QueryDialect dialect = config.edition() == 3 ? QueryDialect.EDITION_3_STREAM : QueryDialect.EDITION_2_STREAM;
         Map<String, ParsedQuery> commonTables = compileCommonTables(stream.get("with"), globalTables);
         Map<Resolver, Map<RowQuery, Integer>> queryLines = new LinkedHashMap<>();
         for (Node queryNode : queryNodes) {
@@ -143,7 +143,7 @@ public final class RulesCompiler {
                     String key = name.toLowerCase(Locale.ROOT);
                     parsedTables.put(key, query);
                     checks.add(() -> collectQueryErrors(queryNode, () -> {
-                        createPlanner(query, queryNode, Dialect.EDITION_3_STREAM, parsedTables)
+                        createPlanner(query, queryNode, QueryDialect.EDITION_3_STREAM, parsedTables)
                                 .checkCommonTable();
                         validTables.put(key, query);
                     }));
@@ -173,7 +173,7 @@ public final class RulesCompiler {
         for (Node queryNode : file.readItems(definition.get("data"))) {
             compileQuery(
                     queryNode,
-                    query -> createPlanner(query, queryNode, Dialect.LEGACY_DATA, Map.of())
+                    query -> createPlanner(query, queryNode, QueryDialect.LEGACY_DATA, Map.of())
                             .planDataQuery(parameterQueries.get(0).names())
                             .forEach(rows -> queryLines.putIfAbsent(rows, file.findLine(queryNode, 0))));
         }
@@ -189,7 +189,7 @@ public final class RulesCompiler {
         }
         for (Node queryNode : queryNodes) {
             compileQuery(queryNode, parsed -> {
-                ParameterQuery query = createPlanner(parsed, queryNode, Dialect.LEGACY_PARAMETERS, Map.of())
+                ParameterQuery query = createPlanner(parsed, queryNode, QueryDialect.LEGACY_PARAMETERS, Map.of())
                         .planParameterQuery(lookup -> plan.addLookup(lookup, name, file.findLine(queryNode, 0)));
                 if (!queries.isEmpty() && !queries.get(0).names().equals(query.names())) {
                     throw new QueryException(
@@ -229,7 +229,7 @@ public final class RulesCompiler {
     }
 
     private QueryPlanner createPlanner(
-            ParsedQuery query, Node node, Dialect dialect, Map<String, ParsedQuery> commonTables) {
+            ParsedQuery query, Node node, QueryDialect dialect, Map<String, ParsedQuery> commonTables) {
         return new QueryPlanner(
                 query,
                 new QueryOptions(

@@ -19,8 +19,8 @@ import io.sentinelsync.rules.plan.Expr;
 import io.sentinelsync.rules.plan.Plan.BucketSource;
 import io.sentinelsync.rules.plan.Plan.Definition;
 import io.sentinelsync.rules.plan.Selection;
+import io.sentinelsync.rules.runtime.CollectionEvaluator;
 import io.sentinelsync.rules.runtime.CompiledRules;
-import io.sentinelsync.rules.runtime.DocumentEvaluator;
 import io.sentinelsync.rules.value.SqlValues;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +77,7 @@ public final class RulesExplainer {
     private Query explainQuery(String ruleName, BucketSource source, String collection, Bytes bson) {
         BiFunction<Verdict, String, Query> createResult = (verdict, detail) ->
                 new Query(ruleName, source.line(), verdict, Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."));
-        var evaluator = new DocumentEvaluator(List.of(source), rules.getPlan().transcoder());
+        var evaluator = new CollectionEvaluator(List.of(source), rules.getPlan().transcoder());
         Selection selection = source.query().selection();
         for (Expr filter : selection.getFilters(false)) {
             if (!SqlValues.isTrue(evaluator.evaluateExpression(filter, collection, bson))) {
@@ -140,7 +140,8 @@ public final class RulesExplainer {
     }
 
     /** Formats the SQL values of the document fields among {@code nodes}. */
-    private static String formatFields(Stream<Expr> nodes, DocumentEvaluator evaluator, String collection, Bytes bson) {
+    private static String formatFields(
+            Stream<Expr> nodes, CollectionEvaluator evaluator, String collection, Bytes bson) {
         return nodes.filter(node -> node instanceof Expr.Field field && field.source() == Expr.DOCUMENT_SOURCE)
                 .distinct()
                 .map(field -> {

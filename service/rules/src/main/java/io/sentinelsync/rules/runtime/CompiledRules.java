@@ -26,15 +26,15 @@ import org.jspecify.annotations.Nullable;
 public final class CompiledRules implements SyncRules {
     private final Plan plan;
     private final List<Diagnostic> warnings;
-    private final BucketResolver resolver;
-    private final Map<String, DocumentEvaluator> evaluatorsByName = new LinkedHashMap<>();
+    private final RequestResolver resolver;
+    private final Map<String, CollectionEvaluator> evaluatorsByName = new LinkedHashMap<>();
     /** In descending order, so the first prefix that matches a name is the longest. */
-    private final Map<String, DocumentEvaluator> evaluatorsByPrefix = new TreeMap<>(Comparator.reverseOrder());
+    private final Map<String, CollectionEvaluator> evaluatorsByPrefix = new TreeMap<>(Comparator.reverseOrder());
 
     public CompiledRules(Plan plan, List<Diagnostic> warnings) {
         this.plan = plan;
         this.warnings = List.copyOf(warnings);
-        resolver = new BucketResolver(plan.definitions());
+        resolver = new RequestResolver(plan.definitions());
         for (BucketSource source : plan.sources()) {
             CollectionPattern pattern = source.query().collections();
             (pattern.isPrefix() ? evaluatorsByPrefix : evaluatorsByName)
@@ -115,13 +115,13 @@ public final class CompiledRules implements SyncRules {
 
     @Override
     public List<BucketRow> evaluateDocument(String collection, Bytes bson) {
-        DocumentEvaluator evaluator = findEvaluator(collection);
+        CollectionEvaluator evaluator = findEvaluator(collection);
         return evaluator == null ? List.of() : evaluator.evaluateDocument(collection, bson);
     }
 
     @Override
     public boolean mayYieldRows(String collection, Bytes bson) {
-        DocumentEvaluator evaluator = findEvaluator(collection);
+        CollectionEvaluator evaluator = findEvaluator(collection);
         return evaluator != null && evaluator.mayYieldRows(collection, bson);
     }
 
@@ -131,20 +131,20 @@ public final class CompiledRules implements SyncRules {
     }
 
     /** Combines the queries that apply to every collection of {@code pattern}. */
-    private DocumentEvaluator createEvaluator(CollectionPattern pattern) {
+    private CollectionEvaluator createEvaluator(CollectionPattern pattern) {
         List<BucketSource> sources = streamSources(pattern.name())
                 .filter(source ->
                         !pattern.isPrefix() || source.query().collections().isPrefix())
                 .toList();
-        return new DocumentEvaluator(sources, plan.transcoder());
+        return new CollectionEvaluator(sources, plan.transcoder());
     }
 
-    private @Nullable DocumentEvaluator findEvaluator(String collection) {
-        DocumentEvaluator evaluator = evaluatorsByName.get(collection);
+    private @Nullable CollectionEvaluator findEvaluator(String collection) {
+        CollectionEvaluator evaluator = evaluatorsByName.get(collection);
         if (evaluator != null) {
             return evaluator;
         }
-        for (Map.Entry<String, DocumentEvaluator> entry : evaluatorsByPrefix.entrySet()) {
+        for (Map.Entry<String, CollectionEvaluator> entry : evaluatorsByPrefix.entrySet()) {
             if (collection.startsWith(entry.getKey())) {
                 return entry.getValue();
             }

@@ -45,7 +45,9 @@ public final class RepairPlanner {
         long usedEpoch = adoptValue(observed.epoch());
         long usedCounter =
                 observed instanceof SentinelDocument document ? adoptValue(document.getCheckpointCounter()) : 0;
-        if (observed instanceof SentinelDocument document && document.offset() > 0 && usedCounter >= latest.floor()) {
+        if (observed instanceof SentinelDocument document
+                && document.offset() > 0
+                && usedCounter >= latest.firstCounter()) {
             // The metadata has lost a fence that the writer had passed. The margin covers bumps that are still
             // arriving.
             return new UpdateEpoch(
@@ -53,12 +55,13 @@ public final class RepairPlanner {
         }
         if (usedEpoch < latest.epoch()) {
             // The write requires the observed, earlier epoch, so however late it arrives it overwrites no later one.
-            return new WriteSentinel(new SentinelDocument(latest.epoch(), latest.floor(), nonce, List.of(), List.of()));
+            return new WriteSentinel(
+                    new SentinelDocument(latest.epoch(), latest.firstCounter(), nonce, List.of(), List.of()));
         }
-        if (latest.epoch() != 0 && usedEpoch == latest.epoch() && usedCounter == latest.floor()) {
+        if (latest.epoch() != 0 && usedEpoch == latest.epoch() && usedCounter == latest.firstCounter()) {
             return new UpdateEpoch(latest, latest.markInstalled(usedEpoch));
         }
-        // The sentinel can be from an earlier cluster, whose checkpoints tablets still hold (I7).
+        // The sentinel can be from an earlier cluster, whose checkpoints clients still hold (I7).
         return new UpdateEpoch(latest, latest.createSuccessor(usedEpoch, usedCounter));
     }
 

@@ -6,7 +6,7 @@ import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -33,8 +33,8 @@ final class DataLossGuard {
             documentCounts = ImmutableSortedMap.copyOf(documentCounts);
         }
 
-        static Map<String, Long> readCounts(MetadataSnapshot snapshot) {
-            return snapshot.get(KEY).map(Baseline::documentCounts).orElse(Map.of());
+        static Map<String, Long> readCounts(MetadataView metadataView) {
+            return metadataView.get(KEY).map(Baseline::documentCounts).orElse(Map.of());
         }
     }
 
@@ -51,7 +51,7 @@ final class DataLossGuard {
     }
 
     Optional<ServiceException> findHold() {
-        return Optional.ofNullable(SourceRecord.readFrom(metadata.getSnapshot()).holdReason())
+        return Optional.ofNullable(SourceRecord.readFrom(metadata.getView()).holdReason())
                 .map(this::createHoldError);
     }
 
@@ -63,14 +63,14 @@ final class DataLossGuard {
             holdStreams(inspected, loss.get());
             return;
         }
-        metadata.update((snapshot, changes) -> {
-                    Map<String, Long> baseline = new HashMap<>(Baseline.readCounts(snapshot));
+        metadata.update((metadataView, changes) -> {
+                    Map<String, Long> baseline = new HashMap<>(Baseline.readCounts(metadataView));
                     List<StreamId> added = counts.keySet().stream()
                             .filter(id -> !baseline.containsKey(id.toString()))
                             .toList();
-                    SentinelEpoch epoch = SentinelEpoch.readFrom(snapshot);
+                    SentinelEpoch epoch = SentinelEpoch.readFrom(metadataView);
                     // The writer calls this method again once it has ended the installed epoch.
-                    if (epoch.installed() || added.isEmpty() || !snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+                    if (epoch.installed() || added.isEmpty() || !metadataView.isEnabled(FeatureLevel.LEVEL_3)) {
                         return;
                     }
                     for (StreamId streamId : added) {
@@ -87,7 +87,7 @@ final class DataLossGuard {
 
     /** Throws if {@code streamId} must not publish its re-snapshot. Blocks. */
     void checkStream(StreamId streamId) {
-        MetadataSnapshot latest = metadata.readLatest().join();
+        MetadataView latest = metadata.readLatest().join();
         String key = streamId.toString();
         Long count = Baseline.readCounts(latest).get(key);
         if (count == null) {
@@ -98,17 +98,17 @@ final class DataLossGuard {
             holdStreams(SourceRecord.readFrom(latest), loss.get());
             throw createHoldError(loss.get());
         }
-        metadata.update((snapshot, changes) -> changes.put(
+        metadata.update((metadataView, changes) -> changes.put(
                         Baseline.KEY,
-                        new Baseline(Maps.filterKeys(Baseline.readCounts(snapshot), other -> !other.equals(key)))))
+                        new Baseline(Maps.filterKeys(Baseline.readCounts(metadataView), other -> !other.equals(key)))))
                 .join();
     }
 
     /** The hold is stored, because it must outlast a restore that has written only a part of the documents. */
     private void holdStreams(SourceRecord inspected, String reason) {
         var isNewHold = new AtomicBoolean();
-        metadata.update((snapshot, changes) -> {
-                    SourceRecord latest = SourceRecord.readFrom(snapshot);
+        metadata.update((metadataView, changes) -> {
+                    SourceRecord latest = SourceRecord.readFrom(metadataView);
                     isNewHold.set(latest.holdReason() == null
                             && latest.confirmedEpoch() == inspected.confirmedEpoch()
                             && latest.hasAddress(address));

@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
@@ -103,7 +103,7 @@ final class DatabaseGuard implements DatabaseCheck {
             if (!address.equals(record.addresses().get(cluster.nodeId().value()))) {
                 addAddress(latest -> latest.hasAddress(address));
             }
-        } else if (isNewCluster(metadata.getSnapshot())
+        } else if (isNewCluster(metadata.getView())
                 && SourceElection.selectForNewCluster(views.collectAddresses()).namesSameDatabase(address)) {
             claimNewCluster();
         }
@@ -111,9 +111,9 @@ final class DatabaseGuard implements DatabaseCheck {
 
     /** Makes this node's address the only recorded one, unless the cluster has ever had an epoch. Blocks. */
     void claimNewCluster() {
-        metadata.update((snapshot, changes) -> {
-                    if (isNewCluster(snapshot)
-                            && !SourceRecord.readFrom(snapshot).hasAddress(address)) {
+        metadata.update((metadataView, changes) -> {
+                    if (isNewCluster(metadataView)
+                            && !SourceRecord.readFrom(metadataView).hasAddress(address)) {
                         changes.put(SourceRecord.KEY, SourceRecord.createFor(cluster.nodeId(), address));
                     }
                 })
@@ -149,7 +149,7 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     private boolean isWriteVisibleToPeers() {
-        if (!metadata.getSnapshot().isEnabled(FeatureLevel.LEVEL_4)) {
+        if (!metadata.getView().isEnabled(FeatureLevel.LEVEL_4)) {
             return true;
         }
         store.writeMarker(markerNonce);
@@ -157,7 +157,7 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     private boolean isSelectedAfterUpgrade(@Nullable Bytes sentinel) {
-        Set<NodeId> dataNodes = metadata.getSnapshot().list(NodeRecord.TABLE).stream()
+        Set<NodeId> dataNodes = metadata.getView().list(NodeRecord.TABLE).stream()
                 .filter(NodeRecord::holdsData)
                 .map(NodeRecord::id)
                 .collect(toSet());
@@ -170,7 +170,7 @@ final class DatabaseGuard implements DatabaseCheck {
 
     /** Refuses the source unless the sentinel may be repaired, which makes every stream re-snapshot. */
     private void inspectMissingSentinel() {
-        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         SourceRecord record = getRecord();
         if (!epoch.installed() && (epoch.epoch() <= 1 || epoch.epoch() == record.confirmedEpoch())) {
             contradictingPeers = List.of();
@@ -195,11 +195,11 @@ final class DatabaseGuard implements DatabaseCheck {
 
     /** Adds this node's address if the latest record satisfies {@code condition} and no epoch above {@code maxEpoch} exists. */
     private void addAddress(Predicate<SourceRecord> condition, long maxEpoch) {
-        metadata.update((snapshot, changes) -> {
-                    SourceRecord latest = SourceRecord.readFrom(snapshot);
+        metadata.update((metadataView, changes) -> {
+                    SourceRecord latest = SourceRecord.readFrom(metadataView);
                     if (condition.test(latest)
-                            && SentinelEpoch.readFrom(snapshot).epoch() <= maxEpoch) {
-                        List<NodeId> nodes = Lists.transform(snapshot.list(NodeRecord.TABLE), NodeRecord::id);
+                            && SentinelEpoch.readFrom(metadataView).epoch() <= maxEpoch) {
+                        List<NodeId> nodes = Lists.transform(metadataView.list(NodeRecord.TABLE), NodeRecord::id);
                         changes.put(SourceRecord.KEY, latest.withAddress(cluster.nodeId(), address, nodes));
                     }
                 })
@@ -207,10 +207,10 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     private SourceRecord getRecord() {
-        return SourceRecord.readFrom(metadata.getSnapshot());
+        return SourceRecord.readFrom(metadata.getView());
     }
 
-    private static boolean isNewCluster(MetadataSnapshot snapshot) {
-        return SentinelEpoch.readFrom(snapshot).epoch() == 0;
+    private static boolean isNewCluster(MetadataView metadataView) {
+        return SentinelEpoch.readFrom(metadataView).epoch() == 0;
     }
 }

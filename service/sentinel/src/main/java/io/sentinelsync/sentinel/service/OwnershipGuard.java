@@ -114,7 +114,7 @@ final class OwnershipGuard {
             readFailure = ServiceException.from(e);
             throw e;
         }
-        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         if (epoch.epoch() == 0) {
             epoch = SentinelEpoch.readFrom(metadata.readLatest().join());
         }

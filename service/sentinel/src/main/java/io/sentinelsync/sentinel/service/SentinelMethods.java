@@ -4,8 +4,8 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.Stamp.Barrier;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
@@ -19,7 +19,7 @@ final class SentinelMethods {
     /** Completes when the source has acknowledged bumps that carry all the stamps, with the time that this took. */
     static final RpcMethod<List<Stamp>, Duration> SUBMIT = new RpcMethod<>(
             "sentinel.submit",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             new Codec<>(
                     (stamps, writer) -> writer.writeByte(FORMAT_VERSION).writeList(stamps, SentinelMethods::writeStamp),
                     reader -> reader.checkVersion("sentinel submission", FORMAT_VERSION)
@@ -29,12 +29,12 @@ final class SentinelMethods {
                     reader -> Duration.ofNanos(reader.readVarLong())));
 
     /** Like {@link #SUBMIT}, to the standby, for stamps that the writer has not acknowledged in time. Needs feature level 2. */
-    static final RpcMethod<List<Stamp>, Duration> SUBMIT_OVERDUE =
-            new RpcMethod<>("sentinel.submitOverdue", Lane.CONTROL, SUBMIT.requestCodec(), SUBMIT.responseCodec());
+    static final RpcMethod<List<Stamp>, Duration> SUBMIT_OVERDUE = new RpcMethod<>(
+            "sentinel.submitOverdue", TrafficClass.CONTROL, SUBMIT.requestCodec(), SUBMIT.responseCodec());
 
     /** Returns whether the node can write to the source. */
-    static final RpcMethod<Boolean, Boolean> HEARTBEAT =
-            new RpcMethod<>("sentinel.heartbeat", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
+    static final RpcMethod<Boolean, Boolean> HEARTBEAT = new RpcMethod<>(
+            "sentinel.heartbeat", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
 
     private SentinelMethods() {}
 

@@ -10,7 +10,7 @@ import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
@@ -104,7 +104,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         router = new WriterRouter(cluster.nodeId(), settings.heartbeatInterval());
         Gauge.builder(
                         "sentinelsync.sentinel.epoch",
-                        () -> SentinelEpoch.readFrom(metadata.getSnapshot()).epoch())
+                        () -> SentinelEpoch.readFrom(metadata.getView()).epoch())
                 .register(meters);
         Rpc rpc = cluster.rpc();
         rpc.register(SentinelMethods.SUBMIT, stamps -> submitUnlessRefused(writer, stamps));
@@ -161,12 +161,12 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     @Override
     public CompletableFuture<?> fenceStream(StreamId streamId) {
-        return cluster.metadata().update((snapshot, changes) -> {
-            if (snapshot.isEnabled(FeatureLevel.LEVEL_3)
-                    && SentinelEpoch.readFrom(snapshot)
+        return cluster.metadata().update((metadataView, changes) -> {
+            if (metadataView.isEnabled(FeatureLevel.LEVEL_3)
+                    && SentinelEpoch.readFrom(metadataView)
                             .findMaxCheckpointId(streamId)
                             .isEmpty()) {
-                SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes);
+                SentinelEpoch.fenceStreams(List.of(streamId), metadataView, changes);
             }
         });
     }
@@ -273,7 +273,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private boolean hasEpoch() {
-        return SentinelEpoch.readFrom(cluster.metadata().getSnapshot()).epoch() > 0;
+        return SentinelEpoch.readFrom(cluster.metadata().getView()).epoch() > 0;
     }
 
     private void addStamp(Stamp stamp) {
@@ -292,7 +292,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private boolean hasStandby() {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         // The first write of an epoch takes several steps, in which a second writer would only compete.
         return settings.getMaxStandbyBumps() > 0
                 && metadata.isEnabled(FeatureLevel.LEVEL_2)
@@ -314,8 +314,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         }
     }
 
-    private void updateCandidates(MetadataSnapshot snapshot) {
-        SpoolPlacement spools = SpoolPlacement.readFrom(snapshot);
+    private void updateCandidates(MetadataView metadataView) {
+        SpoolPlacement spools = SpoolPlacement.readFrom(metadataView);
         // Replicators need a route to the source anyway. A spool's node has the busiest network and collector.
         // A node that has just restarted is busy catching up and compiling, which would delay every confirmation.
         Comparator<NodeRecord> writerOrder = Comparator.comparing((NodeRecord node) -> !node.acceptsPlacement())
@@ -323,7 +323,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                 .thenComparing(node -> spools.hasMember(node.id()))
                 .thenComparing(NodeRecord::restartSequence)
                 .thenComparing(NodeRecord::id);
-        List<NodeId> nodes = snapshot.list(NodeRecord.TABLE).stream()
+        List<NodeId> nodes = metadataView.list(NodeRecord.TABLE).stream()
                 .sorted(writerOrder)
                 .map(NodeRecord::id)
                 .toList();

@@ -67,13 +67,13 @@ final class SentinelUpdater {
     /** Returns true if the source acknowledged a bump with {@code stamps}, or false after one step of a repair. Throws while the guard refuses the source. */
     boolean writeBump(List<Stamp> stamps) throws InterruptedException, ExecutionException {
         guard.throwIfRefused();
-        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getSnapshot());
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         if (!epoch.installed()) {
             runRepairStep();
             return false;
         }
         // After a restore from backup, the lower bound stops this writer from issuing a counter twice.
-        long minCounter = Math.max(epoch.floor(), lastAcknowledgedCounter);
+        long minCounter = Math.max(epoch.firstCounter(), lastAcknowledgedCounter);
         BsonDocument fields = guard.getOwner().addName(SentinelDocument.encodeBumpFields(generateNonce(), stamps));
         OptionalLong counter = bumpAboveFences(epoch, minCounter, fields);
         if (counter.isEmpty()) {
@@ -100,7 +100,7 @@ final class SentinelUpdater {
 
     void reportDamage(long epoch, String reason) {
         if (guard.findRefusal().isPresent()
-                || epoch < SentinelEpoch.readFrom(metadata.getSnapshot()).epoch()
+                || epoch < SentinelEpoch.readFrom(metadata.getView()).epoch()
                 || !epochsBeingReplaced.add(epoch)) {
             return;
         }
@@ -120,12 +120,12 @@ final class SentinelUpdater {
      * wrote none; an ordinary bump then follows, so that a conflict with another writer delays no stamp.
      */
     private OptionalLong bumpAboveFences(SentinelEpoch epoch, long minCounter, BsonDocument fields) {
-        if (reachedCounter < epoch.floor()) {
+        if (reachedCounter < epoch.firstCounter()) {
             offset = 0;
-            reachedCounter = epoch.floor();
+            reachedCounter = epoch.firstCounter();
         }
         long targetCounter = epoch.computeCounterAboveFences();
-        if (reachedCounter >= targetCounter || !metadata.getSnapshot().isEnabled(FeatureLevel.LEVEL_3)) {
+        if (reachedCounter >= targetCounter || !metadata.getView().isEnabled(FeatureLevel.LEVEL_3)) {
             return OptionalLong.empty();
         }
         if (targetCounter > epoch.ceiling() && ceilingUpdate.isDone() && isSkipDue(targetCounter)) {
@@ -196,7 +196,7 @@ final class SentinelUpdater {
                                 update.next().epoch()));
             }
         } else if (step instanceof WriteSentinel write
-                && isSkipDue(latest.floor())
+                && isSkipDue(latest.firstCounter())
                 && store.replaceSentinel(
                         observed, guard.getOwner().addName(write.document().toBsonDocument()))) {
             updateEpoch(current -> current.markInstalled(latest.epoch())).get();
@@ -205,7 +205,7 @@ final class SentinelUpdater {
                         SentinelError.SENTINEL_REPAIRED,
                         null,
                         "The sentinel was rewritten with epoch=%d, counter=%d."
-                                .formatted(latest.epoch(), latest.floor()));
+                                .formatted(latest.epoch(), latest.firstCounter()));
             }
         }
     }
@@ -230,15 +230,15 @@ final class SentinelUpdater {
     /** Completes with whether {@code transition} changed the record. */
     private CompletableFuture<Boolean> updateEpoch(UnaryOperator<SentinelEpoch> transition) {
         var changed = new AtomicBoolean();
-        return metadata.update((snapshot, changes) -> {
-                    SentinelEpoch current = SentinelEpoch.readFrom(snapshot);
+        return metadata.update((metadataView, changes) -> {
+                    SentinelEpoch current = SentinelEpoch.readFrom(metadataView);
                     SentinelEpoch next = transition.apply(current);
                     changed.set(!next.equals(current));
                     if (changed.get()) {
                         changes.put(SentinelEpoch.KEY, next);
                     }
                 })
-                .thenApply(snapshot -> changed.get());
+                .thenApply(metadataView -> changed.get());
     }
 
     private static long generateNonce() {

@@ -6,7 +6,7 @@ import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -60,8 +60,8 @@ public final class SourceCommands {
                     moved, configure and restart those nodes first. Otherwise correct the configuration of node %s.\
                     """.formatted(otherNodes, target, configured.getKey()));
         }
-        metadata.update((snapshot, changes) -> {
-                    startEpoch(snapshot, changes);
+        metadata.update((metadataView, changes) -> {
+                    startEpoch(metadataView, changes);
                     changes.put(SourceRecord.KEY, SourceRecord.createFor(configured.getKey(), configured.getValue()));
                 })
                 .join();
@@ -73,8 +73,8 @@ public final class SourceCommands {
 
     /** Ends the hold on {@code database}, however many documents it has. */
     public String confirmResnapshot(String database) {
-        metadata.update((snapshot, changes) -> {
-                    SourceRecord record = SourceRecord.readFrom(snapshot);
+        metadata.update((metadataView, changes) -> {
+                    SourceRecord record = SourceRecord.readFrom(metadataView);
                     checkArgument(
                             record.holdReason() != null, "No re-snapshot awaits confirmation. Nothing was changed.");
                     checkArgument(
@@ -83,7 +83,7 @@ public final class SourceCommands {
                             record.listAddresses(),
                             database);
                     changes.remove(DataLossGuard.Baseline.KEY);
-                    changes.put(SourceRecord.KEY, record.withConfirmation(startEpoch(snapshot, changes)));
+                    changes.put(SourceRecord.KEY, record.withConfirmation(startEpoch(metadataView, changes)));
                 })
                 .join();
         return recordChange(
@@ -92,8 +92,8 @@ public final class SourceCommands {
                         .formatted(database));
     }
 
-    private static long startEpoch(MetadataSnapshot snapshot, MetadataChanges changes) {
-        SentinelEpoch current = SentinelEpoch.readFrom(snapshot);
+    private static long startEpoch(MetadataView metadataView, MetadataChanges changes) {
+        SentinelEpoch current = SentinelEpoch.readFrom(metadataView);
         SentinelEpoch next = current.applyDamage(current.epoch());
         changes.put(SentinelEpoch.KEY, next);
         return next.epoch();

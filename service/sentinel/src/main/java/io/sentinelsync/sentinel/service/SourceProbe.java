@@ -102,7 +102,7 @@ final class SourceProbe implements AutoCloseable {
     }
 
     private boolean hasEpoch() {
-        return SentinelEpoch.readFrom(metadata.getSnapshot()).epoch() > 0;
+        return SentinelEpoch.readFrom(metadata.getView()).epoch() > 0;
     }
 
     private boolean hasWaitedForFounders() {

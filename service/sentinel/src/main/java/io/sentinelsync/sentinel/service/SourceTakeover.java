@@ -89,14 +89,19 @@ final class SourceTakeover {
                 ? RepairPlanner.adoptValue(document.getCheckpointCounter()) + SentinelEpoch.MIN_RESERVED_COUNTERS
                 : 0;
         long usedCounter = Math.max(clockCounter, Math.max(exported.ceiling(), sentinelBound));
-        SentinelEpoch next = SentinelEpoch.readFrom(metadata.update((snapshot, changes) -> changes.put(
-                        SentinelEpoch.KEY, SentinelEpoch.readFrom(snapshot).createSuccessor(usedEpoch, usedCounter)))
+        SentinelEpoch next = SentinelEpoch.readFrom(metadata.update((metadataView, changes) -> changes.put(
+                        SentinelEpoch.KEY,
+                        SentinelEpoch.readFrom(metadataView).createSuccessor(usedEpoch, usedCounter)))
                 .join());
         SentinelOwner owner = guard.getOwner();
         // A sentinel writer installs the epoch, unless the guard stops it. It then finds this write and records it.
         if (guard.findOwnerRefusal().isPresent()) {
             var document = new SentinelDocument(
-                    next.epoch(), next.floor(), ThreadLocalRandom.current().nextLong(), List.of(), List.of());
+                    next.epoch(),
+                    next.firstCounter(),
+                    ThreadLocalRandom.current().nextLong(),
+                    List.of(),
+                    List.of());
             if (!store.replaceSentinel(observed, owner.addName(document.toBsonDocument()))
                     && !owner.isNamedBy(store.readSentinel())) {
                 throw new ServiceException(
@@ -109,7 +114,7 @@ final class SourceTakeover {
                 SentinelError.SOURCE_TAKEN_OVER,
                 null,
                 "An operator made clusterId=%s the owner of the source, with epoch=%d, counter=%d. Every stream re-snapshots."
-                        .formatted(owner, next.epoch(), next.floor()));
+                        .formatted(owner, next.epoch(), next.firstCounter()));
         return next;
     }
 }

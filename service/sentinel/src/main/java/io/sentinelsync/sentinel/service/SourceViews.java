@@ -6,8 +6,8 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelId;
@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class SourceViews {
     /** The request is whether to read the sentinel. Earlier releases do not answer, which every caller allows for. */
     private static final RpcMethod<Boolean, SourceView> GET_VIEW = new RpcMethod<>(
-            "sentinel.getSourceView", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SourceView.class));
+            "sentinel.getSourceView", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SourceView.class));
 
     /** Returns whether the node has a recorded address and finds the request's nonce there. Needs feature level 4. */
-    private static final RpcMethod<Long, Boolean> FIND_MARKER =
-            new RpcMethod<>("sentinel.findMarker", Lane.CONTROL, Codec.ofJson(Long.class), RpcMethod.ACKNOWLEDGEMENT);
+    private static final RpcMethod<Long, Boolean> FIND_MARKER = new RpcMethod<>(
+            "sentinel.findMarker", TrafficClass.CONTROL, Codec.ofJson(Long.class), RpcMethod.ACKNOWLEDGEMENT);
 
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
@@ -51,7 +51,7 @@ final class SourceViews {
                 .register(
                         FIND_MARKER,
                         nonce -> CompletableFuture.supplyAsync(
-                                () -> SourceRecord.readFrom(cluster.metadata().getSnapshot())
+                                () -> SourceRecord.readFrom(cluster.metadata().getView())
                                                 .hasAddress(address)
                                         && store.hasMarker(nonce),
                                 blockingPool));
@@ -59,7 +59,7 @@ final class SourceViews {
 
     /** Returns whether any node finds the marker {@code nonce} at a recorded address. Blocks. */
     boolean isMarkerVisible(long nonce) {
-        List<NodeRecord> nodes = cluster.metadata().getSnapshot().list(NodeRecord.TABLE);
+        List<NodeRecord> nodes = cluster.metadata().getView().list(NodeRecord.TABLE);
         return cluster.callLiveNodes(nodes, FIND_MARKER, nonce, TIMEOUT).join().containsValue(true);
     }
 
@@ -76,7 +76,7 @@ final class SourceViews {
     /** Returns the ID of {@code sentinel} if this cluster wrote it, otherwise null. */
     @Nullable
     SentinelId findOwnId(@Nullable Bytes sentinel) {
-        SentinelEpoch epoch = SentinelEpoch.readFrom(cluster.metadata().getSnapshot());
+        SentinelEpoch epoch = SentinelEpoch.readFrom(cluster.metadata().getView());
         return SentinelDocument.parse(sentinel) instanceof SentinelDocument document
                         && document.epoch() <= epoch.epoch()
                         && document.counter() <= epoch.ceiling()
@@ -88,7 +88,7 @@ final class SourceViews {
     }
 
     private NavigableMap<NodeId, SourceView> collectViews(boolean shouldRead, @Nullable SentinelId ownId) {
-        List<NodeRecord> peers = cluster.metadata().getSnapshot().list(NodeRecord.TABLE).stream()
+        List<NodeRecord> peers = cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(node -> !node.id().equals(cluster.nodeId()) && (!shouldRead || node.holdsData()))
                 .toList();
         NavigableMap<NodeId, SourceView> views =

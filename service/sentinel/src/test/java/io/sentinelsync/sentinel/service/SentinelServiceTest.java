@@ -67,7 +67,7 @@ class SentinelServiceTest {
     @ValueSource(strings = {"stopped", "paused", "sourceUnreachable", "writesRejected"})
     void resendsStampToAnotherNodeWhenWriterFails(String fault) {
         // Level 1 has no standby, so only the change of the writer can deliver the stamps.
-        metadata.update((snapshot, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_1));
+        metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_1));
         injectFault(fault);
 
         confirmRequest(2);
@@ -112,8 +112,8 @@ class SentinelServiceTest {
     @Test
     void prefersWriterWithoutSpool() {
         var spool = new Member(preferredWriter.id, preferredWriter.rpc.getAddress());
-        metadata.update(
-                (snapshot, changes) -> changes.put(SpoolPlacement.KEY, new SpoolPlacement(List.of(spool), List.of())));
+        metadata.update((metadataView, changes) ->
+                changes.put(SpoolPlacement.KEY, new SpoolPlacement(List.of(spool), List.of())));
 
         await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(nodes.get(1).id));
     }
@@ -121,8 +121,8 @@ class SentinelServiceTest {
     @Test
     void prefersWriterThatHasNotRestarted() {
         var key = NodeRecord.TABLE.getKey(preferredWriter.id);
-        metadata.update((snapshot, changes) ->
-                changes.put(key, snapshot.get(key).orElseThrow().withRestartSequence(1)));
+        metadata.update((metadataView, changes) ->
+                changes.put(key, metadataView.get(key).orElseThrow().withRestartSequence(1)));
 
         await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(nodes.get(1).id));
     }
@@ -206,7 +206,7 @@ class SentinelServiceTest {
                     nodeId -> usesLiveness
                             || Assertions.<Boolean>fail("The sentinel service must use its own heartbeats"));
             NodeRecord record = NodeRecord.createActive(id, rpc.getAddress(), "zone", Set.of(Role.values()));
-            metadata.update((snapshot, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
+            metadata.update((metadataView, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
             service = SentinelService.start(
                     cluster,
                     (code, streamId, message) -> {},

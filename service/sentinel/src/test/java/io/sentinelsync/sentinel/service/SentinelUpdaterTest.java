@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.StreamId;
@@ -86,7 +86,7 @@ class SentinelUpdaterTest {
     @Test
     void advancesOnceWhenSeveralNodesReportOneEpoch() {
         writeBump(updater);
-        metadata.staleCopy = metadata.getSnapshot();
+        metadata.staleCopy = metadata.getView();
 
         updater.reportDamage(1, "first");
         createUpdater(new FakeSentinelStore(database)).reportDamage(1, "second");
@@ -113,7 +113,7 @@ class SentinelUpdaterTest {
     @Test
     void reportsNoDamageWhenBumpUsedOutdatedRecord() throws Exception {
         writeBump(updater);
-        MetadataSnapshot firstEpoch = metadata.getSnapshot();
+        MetadataView firstEpoch = metadata.getView();
         updater.reportDamage(1, "first");
         writeBump(updater);
         metadata.staleCopy = firstEpoch;
@@ -135,7 +135,7 @@ class SentinelUpdaterTest {
 
     @Test
     void raisesCeilingBeforeCounterReachesIt() {
-        metadata.update((snapshot, changes) -> changes.put(SentinelEpoch.KEY, new SentinelEpoch(1, 1, 5, false)));
+        metadata.update((metadataView, changes) -> changes.put(SentinelEpoch.KEY, new SentinelEpoch(1, 1, 5, false)));
 
         for (int index = 0; index < 10; index++) {
             assertThat(writeBump(updater).epoch()).isEqualTo(1);
@@ -145,7 +145,8 @@ class SentinelUpdaterTest {
     @Test
     void continuesEpochAfterCounterHasReachedCeiling() {
         long counter = writeBump(updater).counter();
-        metadata.update((snapshot, changes) -> changes.put(SentinelEpoch.KEY, new SentinelEpoch(1, 1, counter, true)));
+        metadata.update(
+                (metadataView, changes) -> changes.put(SentinelEpoch.KEY, new SentinelEpoch(1, 1, counter, true)));
 
         assertThat(writeBump(updater).counter()).isEqualTo(counter + 1);
         assertThat(recordedEvents).isEmpty();
@@ -225,7 +226,7 @@ class SentinelUpdaterTest {
             writeBump(updater);
         }
         long lastId = database.getLastEvent().getCheckpointId();
-        metadata.update((snapshot, changes) -> changes.put(SentinelEpoch.KEY, beforeFence));
+        metadata.update((metadataView, changes) -> changes.put(SentinelEpoch.KEY, beforeFence));
         SentinelUpdater restarted = createUpdater(new FakeSentinelStore(database));
         restarted.reportDamage(1, "The checkpoint counter exceeds the ceiling.");
 
@@ -234,7 +235,8 @@ class SentinelUpdaterTest {
 
     private long fenceStream(long id) {
         var streamId = new StreamId(id);
-        metadata.update((snapshot, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), snapshot, changes));
+        metadata.update(
+                (metadataView, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), metadataView, changes));
         return getEpoch().findMaxCheckpointId(streamId).orElseThrow();
     }
 

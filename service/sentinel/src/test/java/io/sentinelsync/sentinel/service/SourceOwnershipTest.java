@@ -166,7 +166,7 @@ class SourceOwnershipTest {
         }
 
         SentinelEpoch getEpoch() {
-            return SentinelEpoch.readFrom(metadata.getSnapshot());
+            return SentinelEpoch.readFrom(metadata.getView());
         }
     }
 }

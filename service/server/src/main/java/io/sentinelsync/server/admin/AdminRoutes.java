@@ -10,7 +10,7 @@ import io.sentinelsync.admin.AdminMessages.Takeover;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -74,7 +74,7 @@ public final class AdminRoutes {
     public void addStatusRoutes(Metadata metadata, StatusCollector status, SentinelService sentinel) {
         router.addRoute("GET /admin/status", request -> status.collectStatus(sentinel.getWriter()));
         router.addRoute("GET /admin/load", request -> status.collectLoadHistory());
-        router.addRoute("GET /admin/events", request -> metadata.getSnapshot().list(ClusterEvent.TABLE));
+        router.addRoute("GET /admin/events", request -> metadata.getView().list(ClusterEvent.TABLE));
         router.addRoute("GET /admin/clients", request -> status.inspectUser(request.getParameter("user")));
     }
 
@@ -126,9 +126,9 @@ public final class AdminRoutes {
     private static Outcome setPaused(Metadata metadata, AdminRequest request, boolean shouldPause) {
         StreamRecord stream = getStream(metadata, request);
         var wasPaused = new AtomicBoolean();
-        metadata.update((snapshot, changes) -> {
-                    wasPaused.set(PausedStreams.isPaused(snapshot, stream.id()));
-                    PausedStreams.setPaused(snapshot, changes, stream.id(), shouldPause);
+        metadata.update((metadataView, changes) -> {
+                    wasPaused.set(PausedStreams.isPaused(metadataView, stream.id()));
+                    PausedStreams.setPaused(metadataView, changes, stream.id(), shouldPause);
                 })
                 .join();
         if (wasPaused.get() == shouldPause) {
@@ -200,9 +200,10 @@ public final class AdminRoutes {
     /** Resolves the parameter {@code stream}: a stream ID, or a rule set's name for its active stream. */
     private static StreamRecord getStream(Metadata metadata, AdminRequest request) {
         String name = request.getParameter("stream");
-        MetadataSnapshot snapshot = metadata.readLatest().join();
-        return snapshot.get(StreamRecord.TABLE.getKey(name))
-                .or(() -> RuleSetState.findIn(snapshot, name).map(RuleSetState::active))
+        MetadataView metadataView = metadata.readLatest().join();
+        return metadataView
+                .get(StreamRecord.TABLE.getKey(name))
+                .or(() -> RuleSetState.findIn(metadataView, name).map(RuleSetState::active))
                 .orElseThrow(() -> new ServiceException(
                         ServerError.NOT_FOUND, "\"%s\" is neither a stream ID nor a rule set.".formatted(name)));
     }

@@ -4,7 +4,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -32,18 +32,18 @@ final class MetadataRestore {
     }
 
     Bytes createExport() {
-        MetadataSnapshot snapshot = metadata.readLatest()
-                .exceptionally(noQuorum -> metadata.getSnapshot())
+        MetadataView metadataView = metadata.readLatest()
+                .exceptionally(noQuorum -> metadata.getView())
                 .join();
         var changes = new MetadataChanges();
         changes.put(EXPORTING_CLUSTER, clusterName);
-        return MetadataBackup.exportMetadata(snapshot.applyChanges(snapshot.getVersion(), changes));
+        return MetadataBackup.exportMetadata(metadataView.applyChanges(metadataView.getVersion(), changes));
     }
 
     /** Returns the names of the restored rule sets. */
     List<String> restoreExport(Bytes export) {
-        MetadataSnapshot backup = MetadataBackup.parseExport(export);
-        MetadataSnapshot initial = metadata.readLatest().join();
+        MetadataView backup = MetadataBackup.parseExport(export);
+        MetadataView initial = metadata.readLatest().join();
         // An incomplete export fails here, before anything has changed.
         MetadataBackup.restoreRuleSets(backup, initial, new MetadataChanges());
         if (sentinel.findRefusal().isPresent() || !isAboveExport(initial, backup)) {
@@ -61,7 +61,7 @@ final class MetadataRestore {
     }
 
     /** A takeover makes running streams re-snapshot, so it is omitted where this returns true. */
-    private boolean isAboveExport(MetadataSnapshot current, MetadataSnapshot backup) {
+    private boolean isAboveExport(MetadataView current, MetadataView backup) {
         SentinelEpoch exported = SentinelEpoch.readFrom(backup);
         // An export of the first release names no cluster. Stream IDs are random, so a common one identifies it.
         boolean isOwnExport = backup.get(EXPORTING_CLUSTER)
@@ -72,7 +72,7 @@ final class MetadataRestore {
         return isOwnExport
                 ? SentinelEpoch.readFrom(current).ceiling() >= exported.ceiling()
                 : current.get(RESTORED_EPOCH)
-                        .filter(epoch -> epoch.floor() > exported.ceiling())
+                        .filter(epoch -> epoch.firstCounter() > exported.ceiling())
                         .isPresent();
     }
 }

@@ -26,7 +26,7 @@ final class Catalog {
     private static final int SENTINEL_MAX_TIME_MILLIS = 500;
 
     private final PinnedSession session;
-    private final Dialect dialect;
+    private final SourceDialect dialect;
 
     /** One result of listCollections. */
     record Entry(
@@ -57,7 +57,7 @@ final class Catalog {
         }
     }
 
-    Catalog(PinnedSession session, Dialect dialect) {
+    Catalog(PinnedSession session, SourceDialect dialect) {
         this.session = session;
         this.dialect = dialect;
     }
@@ -66,7 +66,7 @@ final class Catalog {
         return session.getDatabase();
     }
 
-    Dialect getDialect() {
+    SourceDialect getDialect() {
         return dialect;
     }
 
@@ -148,7 +148,7 @@ final class Catalog {
 
     /** On MongoDB, creates the sentinel's collection with post-images or enables them. */
     void prepareSentinelCollection() {
-        if (dialect != Dialect.MONGODB) {
+        if (dialect != SourceDialect.MONGODB) {
             return;
         }
         Optional<Entry> entry = findEntry(SentinelStore.COLLECTION);
@@ -173,7 +173,7 @@ final class Catalog {
     }
 
     boolean lacksPostImages(Entry entry) {
-        return dialect == Dialect.MONGODB && entry.hasChangeEvents() && !entry.hasPostImages();
+        return dialect == SourceDialect.MONGODB && entry.hasChangeEvents() && !entry.hasPostImages();
     }
 
     /** Runs collMod. The write concern is 1, because {@code maxTimeMillis} would also limit the wait for replication. */
@@ -191,7 +191,7 @@ final class Catalog {
 
     private List<Entry> readEntries(BsonDocument query) {
         var command = new BsonDocument("listCollections", new BsonInt32(1)).append("filter", query);
-        return ServerCursor.readAll(session, session.getDatabase(), command).stream()
+        return CommandCursor.readAll(session, session.getDatabase(), command).stream()
                 .map(description -> Entry.parse(RawBson.wrapDocument(description)))
                 .toList();
     }

@@ -43,7 +43,7 @@ final class ChangeBatchReader implements RawEventReader {
 
     private final SourceClients clients;
     private final CursorHistory history;
-    private final Dialect dialect;
+    private final SourceDialect dialect;
     private final Executor executor;
     private final PinnedSession session;
     private final Duration sessionTimeout;
@@ -52,7 +52,7 @@ final class ChangeBatchReader implements RawEventReader {
     /** The session of a monitored cursor. It leaves {@code session} free for other commands during a getMore. */
     private final @Nullable PinnedSession monitoredSession;
 
-    private @Nullable ServerCursor cursor;
+    private @Nullable CommandCursor cursor;
     private @Nullable CompletableFuture<List<Bytes>> pendingBatch;
     private long resumeTokenHash;
     private long yieldCount;
@@ -61,7 +61,11 @@ final class ChangeBatchReader implements RawEventReader {
 
     /** Takes ownership of {@code session}, which must be bound to its server. */
     ChangeBatchReader(
-            SourceClients clients, PinnedSession session, Dialect dialect, CursorHistory history, Executor executor) {
+            SourceClients clients,
+            PinnedSession session,
+            SourceDialect dialect,
+            CursorHistory history,
+            Executor executor) {
         this.clients = clients;
         this.session = session;
         this.dialect = dialect;
@@ -77,10 +81,10 @@ final class ChangeBatchReader implements RawEventReader {
     @Override
     public void openCursor(String database, BsonDocument aggregate) {
         if (monitoredSession == null) {
-            cursor = new ServerCursor(session, database, aggregate);
+            cursor = new CommandCursor(session, database, aggregate);
         } else {
             cursor = awaitResult(
-                            runAsync(() -> new ServerCursor(monitoredSession, database, aggregate)), sessionTimeout)
+                            runAsync(() -> new CommandCursor(monitoredSession, database, aggregate)), sessionTimeout)
                     .orElseThrow(() -> createTimeoutError("aggregate"));
             history.needsLongGetMore().set(false);
         }
@@ -90,7 +94,7 @@ final class ChangeBatchReader implements RawEventReader {
     /** Returns the next events. They are empty while a monitored getMore is still running. */
     @Override
     public List<Bytes> readBatch(long targetBytes) {
-        ServerCursor current = requireNonNull(cursor);
+        CommandCursor current = requireNonNull(cursor);
         if (pendingBatch == null && current.isExhausted()) {
             throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The source closed the change cursor.");
         }
@@ -128,11 +132,11 @@ final class ChangeBatchReader implements RawEventReader {
         }
     }
 
-    private List<Bytes> readDirectly(ServerCursor current, BsonDocument getMoreOptions) {
+    private List<Bytes> readDirectly(CommandCursor current, BsonDocument getMoreOptions) {
         try {
             return recordReply(current, current.readBatch(getMoreOptions));
         } catch (SourceException e) {
-            if (dialect == Dialect.MONGODB
+            if (dialect == SourceDialect.MONGODB
                     && ServiceException.hasCode(e, SourceError.SOURCE_TIMEOUT)
                     && !session.isServerSilent()) {
                 history.needsLongGetMore().set(readYieldCount(current).isPresent());
@@ -141,7 +145,7 @@ final class ChangeBatchReader implements RawEventReader {
         }
     }
 
-    private List<Bytes> readMonitored(ServerCursor current, BsonDocument getMoreOptions) {
+    private List<Bytes> readMonitored(CommandCursor current, BsonDocument getMoreOptions) {
         if (pendingBatch == null) {
             pendingBatch = runAsync(() -> current.readBatch(getMoreOptions));
             advancedAtNanos = System.nanoTime();
@@ -168,7 +172,7 @@ final class ChangeBatchReader implements RawEventReader {
         return List.of();
     }
 
-    private List<Bytes> recordReply(ServerCursor current, List<Bytes> batch) {
+    private List<Bytes> recordReply(CommandCursor current, List<Bytes> batch) {
         hasAdvanced = !batch.isEmpty() || current.getResumeTokenHash() != resumeTokenHash;
         resumeTokenHash = current.getResumeTokenHash();
         return batch;
@@ -178,14 +182,14 @@ final class ChangeBatchReader implements RawEventReader {
      * Returns how often the running getMore of {@code current} has yielded its locks, which a scan does every 10 ms. The
      * result is empty if no getMore is running or the server does not say. A user needs no role to list its own operations.
      */
-    private OptionalLong readYieldCount(ServerCursor current) {
+    private OptionalLong readYieldCount(CommandCursor current) {
         BsonDocument aggregate = BsonDocument.parse("""
                 {aggregate: 1, cursor: {}, pipeline: [
                   {$currentOp: {}}, {$match: {'command.getMore': NumberLong('%d')}}, {$project: {numYields: 1}}]}
                 """.formatted(current.getId()));
         try (PinnedSession probe =
                 clients.openBoundSession(requireNonNull(session.getServer()), clients.getBaseTimeout())) {
-            return ServerCursor.readAll(probe, PinnedSession.ADMIN_DATABASE, aggregate).stream()
+            return CommandCursor.readAll(probe, PinnedSession.ADMIN_DATABASE, aggregate).stream()
                     .mapToLong(operation -> RawBson.wrapDocument(operation)
                             .getNumber("numYields", new BsonInt32(0))
                             .longValue())

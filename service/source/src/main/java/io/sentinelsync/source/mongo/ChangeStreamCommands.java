@@ -22,7 +22,7 @@ final class ChangeStreamCommands {
     private ChangeStreamCommands() {}
 
     static BsonDocument createAggregate(
-            Dialect dialect,
+            SourceDialect dialect,
             String database,
             StreamId streamId,
             CollectionFilter filter,
@@ -63,9 +63,9 @@ final class ChangeStreamCommands {
         return part;
     }
 
-    private static BsonDocument createEventQuery(Dialect dialect, BsonString database, CollectionFilter filter) {
+    private static BsonDocument createEventQuery(SourceDialect dialect, BsonString database, CollectionFilter filter) {
         BsonArray alternatives = createNameConditions("ns.coll", filter);
-        if (dialect == Dialect.MONGODB) {
+        if (dialect == SourceDialect.MONGODB) {
             alternatives.addAll(createNameConditions("to.coll", filter));
             alternatives.add(BsonDocument.parse("{operationType: {$in: ['dropDatabase', 'invalidate']}}"));
             return new BsonDocument("$or", alternatives);

@@ -162,7 +162,7 @@ final class CollectionScanner {
     }
 
     private Page readMatches(BsonDocument find, int limit) {
-        try (var cursor = new ServerCursor(session, session.getDatabase(), find)) {
+        try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
             List<Bytes> batch = List.of();
             while (batch.isEmpty() && !cursor.isExhausted()) {
                 batch = cursor.readBatch(new BsonDocument());

@@ -65,7 +65,7 @@ final class DriverErrors {
             return new SourceException(SourceError.SOURCE_ACCESS_DENIED, problem, remedy, error);
         }
         if (error instanceof MongoIncompatibleDriverException) {
-            return new SourceException(SourceError.SOURCE_UNSUPPORTED, problem, Dialect.UPGRADE_REMEDY, error);
+            return new SourceException(SourceError.SOURCE_UNSUPPORTED, problem, SourceDialect.UPGRADE_REMEDY, error);
         }
         boolean isTimeout = error instanceof MongoSocketReadTimeoutException;
         return new SourceException(

@@ -68,7 +68,7 @@ final class KeySampler {
     /** Passes the {@code _id} of each result to {@code consumer}, and returns whether the query completed. */
     private boolean tryQuery(BsonDocument command, Consumer<BsonValue> consumer) {
         command.append("maxTimeMS", new BsonInt64(timeLimit.toMillis()));
-        try (var cursor = new ServerCursor(session, session.getDatabase(), command)) {
+        try (var cursor = new CommandCursor(session, session.getDatabase(), command)) {
             while (!cursor.isExhausted()) {
                 for (Bytes document : cursor.readBatch(createBatchOptions())) {
                     consumer.accept(RawBson.wrapDocument(document).get("_id"));

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class MongoChangeCursor implements ChangeCursor {
 
     private final RawEventReader reader;
-    private final Dialect dialect;
+    private final SourceDialect dialect;
     private final String database;
     private final CollectionFilter filter;
     private final ChangeEventParser parser;
@@ -37,7 +37,7 @@ final class MongoChangeCursor implements ChangeCursor {
 
     MongoChangeCursor(
             RawEventReader reader,
-            Dialect dialect,
+            SourceDialect dialect,
             String database,
             CollectionFilter filter,
             TimeoutLevel timeout,
@@ -85,7 +85,7 @@ final class MongoChangeCursor implements ChangeCursor {
     private void openServerCursor(StreamId streamId, CollectionFilter selection, @Nullable ResumeToken resumeAfter) {
         try {
             reader.openCursor(
-                    dialect == Dialect.DOCUMENTDB ? PinnedSession.ADMIN_DATABASE : database,
+                    dialect == SourceDialect.DOCUMENTDB ? PinnedSession.ADMIN_DATABASE : database,
                     ChangeStreamCommands.createAggregate(dialect, database, streamId, selection, resumeAfter));
         } catch (SourceException e) {
             if (e.getCause() instanceof MongoCommandException

@@ -127,7 +127,7 @@ public final class MongoSource implements Source {
         CollectionFilter required = isShared ? CollectionFilter.NONE : filter;
         MongoChangeCursor cursor;
         try {
-            Dialect dialect = clients.detectDialect(session);
+            SourceDialect dialect = clients.detectDialect(session);
             ServerAddress server = session.getServer();
             // Creating the sentinel's collection needs the primary, even if the cursor is on a secondary.
             try (PinnedSession catalogSession =
@@ -137,7 +137,7 @@ public final class MongoSource implements Source {
                 catalog.prepareSentinelCollection();
             }
             RawEventReader reader = new ChangeBatchReader(clients, session, dialect, history, cursorExecutor);
-            if (isShared && dialect == Dialect.MONGODB) {
+            if (isShared && dialect == SourceDialect.MONGODB) {
                 List<RawEventReader> parts = new ArrayList<>(List.of(reader));
                 if (history.splitPolicy().beginCursor(resumeAfter != null, System.nanoTime())) {
                     PinnedSession second = clients.openBoundSession(requireNonNull(server), history.timeout());
@@ -178,7 +178,7 @@ public final class MongoSource implements Source {
                     entries.stream()
                             .map(entry -> new CollectionInfo(entry.name(), entry.identity()))
                             .toList(),
-                    catalog.getDialect() == Dialect.DOCUMENTDB,
+                    catalog.getDialect() == SourceDialect.DOCUMENTDB,
                     postImageEnabler.enablePostImages(catalog, entries));
         });
     }

@@ -29,10 +29,10 @@ final class RetentionChecker {
     private static final String OUTAGE_CONSEQUENCE = "A longer outage of all three spools causes a re-snapshot.";
 
     private final PinnedSession session;
-    private final Dialect dialect;
+    private final SourceDialect dialect;
     private final Supplier<Map<String, Double>> writeRates = Suppliers.memoize(this::measureWriteRates);
 
-    RetentionChecker(PinnedSession session, Dialect dialect) {
+    RetentionChecker(PinnedSession session, SourceDialect dialect) {
         this.session = session;
         this.dialect = dialect;
     }
@@ -41,7 +41,7 @@ final class RetentionChecker {
     List<Finding> checkRetention(CollectionFilter filter, OptionalLong spoolBytes) {
         List<Finding> findings = new ArrayList<>();
         findings.add(runCheck("retention", this::checkChangeLog));
-        if (dialect == Dialect.MONGODB) {
+        if (dialect == SourceDialect.MONGODB) {
             findings.add(runCheck("post-image-expiry", this::checkPostImageExpiry));
         }
         spoolBytes.ifPresent(byteCount -> findings.add(
@@ -137,7 +137,7 @@ final class RetentionChecker {
     private long readOplogSeconds(int direction) {
         BsonDocument find = BsonDocument.parse("{find: 'oplog.rs', projection: {ts: 1}, limit: 1}")
                 .append("sort", new BsonDocument("$natural", new BsonInt32(direction)));
-        Bytes entry = ServerCursor.readAll(session, OPLOG_DATABASE, find).get(0);
+        Bytes entry = CommandCursor.readAll(session, OPLOG_DATABASE, find).get(0);
         return Integer.toUnsignedLong(
                 RawBson.wrapDocument(entry).getTimestamp("ts").getTime());
     }
@@ -165,7 +165,7 @@ final class RetentionChecker {
                 .getDocument("$changeStream")
                 .put("fullDocument", new BsonString("updateLookup"));
         Map<String, Double> rates = new HashMap<>();
-        try (var cursor = new ServerCursor(session, session.getDatabase(), aggregate)) {
+        try (var cursor = new CommandCursor(session, session.getDatabase(), aggregate)) {
             long startNanos = System.nanoTime();
             while (System.nanoTime() - startNanos < SAMPLE_NANOS && !cursor.isExhausted()) {
                 for (Bytes encoded : cursor.readBatch(BsonDocument.parse("{maxTimeMS: 200}"))) {

@@ -50,7 +50,7 @@ final class SentinelCollection {
                 .append("limit", new BsonInt32(1))
                 .append("singleBatch", BsonBoolean.TRUE)
                 .append("readConcern", MAJORITY_READ);
-        List<Bytes> documents = ServerCursor.readAll(session, session.getDatabase(), find);
+        List<Bytes> documents = CommandCursor.readAll(session, session.getDatabase(), find);
         return documents.isEmpty() ? null : documents.get(0);
     }
 

@@ -32,7 +32,7 @@ final class SourceChecker {
 
     List<Finding> checkSource(CollectionFilter filter, OptionalLong spoolBytes) {
         runCheck("topology", () -> {
-            Dialect dialect = clients.detectDialect(session);
+            SourceDialect dialect = clients.detectDialect(session);
             checkTopology(dialect);
             checkReadPreference();
             var catalog = new Catalog(session, dialect);
@@ -46,10 +46,10 @@ final class SourceChecker {
         return List.copyOf(findings);
     }
 
-    private void checkTopology(Dialect dialect) {
-        if (dialect == Dialect.MONGODB) {
+    private void checkTopology(SourceDialect dialect) {
+        if (dialect == SourceDialect.MONGODB) {
             addSuccess("topology", "The source is a MongoDB replica set.");
-        } else if (Dialect.countShards(session).isPresent()) {
+        } else if (SourceDialect.countShards(session).isPresent()) {
             addSuccess("topology", "The source is a DocumentDB cluster with one shard.");
         } else {
             findings.add(new Finding(
@@ -106,14 +106,14 @@ final class SourceChecker {
         BsonDocument find = new BsonDocument("find", name);
         find.putAll(BsonDocument.parse("{filter: {$or: [{_id: {$gte: ''}}, {_id: {$gte: {}}}]}, limit: 1}"));
         boolean hasIndex =
-                ServerCursor.readAll(session, session.getDatabase(), new BsonDocument("listIndexes", name)).stream()
+                CommandCursor.readAll(session, session.getDatabase(), new BsonDocument("listIndexes", name)).stream()
                         .map(RawBson::wrapDocument)
                         .anyMatch(
                                 index -> index.getDocument("key").getFirstKey().equals("_id")
                                         && !index.containsKey("collation")
                                         && !index.containsKey("clustered"));
         if (!hasIndex
-                && !ServerCursor.readAll(session, session.getDatabase(), find).isEmpty()) {
+                && !CommandCursor.readAll(session, session.getDatabase(), find).isEmpty()) {
             findings.add(new Finding(
                     "collections",
                     Severity.WARNING,

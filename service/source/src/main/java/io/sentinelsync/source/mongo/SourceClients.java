@@ -49,7 +49,7 @@ final class SourceClients implements AutoCloseable {
     private volatile @Nullable MongoClient writeClient;
     private volatile SourceException lookupFailure = DriverErrors.createClosedError(null);
     private volatile boolean closed;
-    private volatile @Nullable Dialect dialect;
+    private volatile @Nullable SourceDialect dialect;
 
     /** The driver needs a DNS lookup to parse a mongodb+srv URI. If that fails, it is retried in the background. */
     SourceClients(SourceSettings settings, @Nullable DnsClient dnsClient) {
@@ -90,14 +90,14 @@ final class SourceClients implements AutoCloseable {
     }
 
     /** Identifies the source again, because it can be sharded or replaced while the service runs. */
-    Dialect detectDialect(PinnedSession session) {
-        Dialect detected = Dialect.detectDialect(session, settings.assumeSingleShard());
+    SourceDialect detectDialect(PinnedSession session) {
+        SourceDialect detected = SourceDialect.detectDialect(session, settings.assumeSingleShard());
         dialect = detected;
         return detected;
     }
 
-    Dialect getDialect(PinnedSession session) {
-        Dialect known = dialect;
+    SourceDialect getDialect(PinnedSession session) {
+        SourceDialect known = dialect;
         return known != null ? known : detectDialect(session);
     }
 

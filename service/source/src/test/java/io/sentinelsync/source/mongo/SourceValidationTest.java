@@ -71,8 +71,8 @@ class SourceValidationTest {
     @Test
     void identifiesSourceFromHello() {
         assertThat(parseHello("{msg: 'isdbgrid', internal: {kind: 'azuredocumentdb'}}"))
-                .isEqualTo(Dialect.DOCUMENTDB);
-        assertThat(parseHello("{setName: 'rs0', maxWireVersion: 17}")).isEqualTo(Dialect.MONGODB);
+                .isEqualTo(SourceDialect.DOCUMENTDB);
+        assertThat(parseHello("{setName: 'rs0', maxWireVersion: 17}")).isEqualTo(SourceDialect.MONGODB);
         assertFailsWith(
                 SourceError.SOURCE_UNSUPPORTED, "6.0", () -> parseHello("{setName: 'rs0', maxWireVersion: 13}"));
         assertFailsWith(SourceError.SOURCE_UNSUPPORTED, "--replSet", () -> parseHello("{maxWireVersion: 21}"));
@@ -103,7 +103,7 @@ class SourceValidationTest {
                 .isEqualTo(Finding.Severity.OK);
     }
 
-    private static Dialect parseHello(String json) {
-        return Dialect.fromHello(BsonDocument.parse(json));
+    private static SourceDialect parseHello(String json) {
+        return SourceDialect.fromHello(BsonDocument.parse(json));
     }
 }

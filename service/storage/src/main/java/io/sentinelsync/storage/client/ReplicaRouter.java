@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
@@ -133,7 +133,7 @@ public final class ReplicaRouter {
             if (result.isDone()) {
                 return;
             }
-            MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+            MetadataView metadata = cluster.metadata().getView();
             PartitionMap map = PartitionMap.readFrom(metadata);
             Map<NodeId, List<Item<T, R>>> groups = new HashMap<>();
             List<Item<T, R>> exhausted = new ArrayList<>();
@@ -163,7 +163,7 @@ public final class ReplicaRouter {
 
         private @Nullable NodeId chooseNode(Item<T, R> item, List<NodeId> nodes, Set<NodeId> chosenNodes) {
             long nowNanos = System.nanoTime();
-            // Gateways start at different replicas, which spreads the reads of a bucket that every tablet has.
+            // Gateways start at different replicas, which spreads the reads of a bucket that every client has.
             int offset = Math.floorMod(cluster.nodeId().hashCode() + item.partition, Math.max(1, nodes.size()));
             NodeId bestNode = null;
             int bestRank = Integer.MAX_VALUE;
@@ -179,7 +179,7 @@ public final class ReplicaRouter {
             return bestNode;
         }
 
-        private void callNode(MetadataSnapshot metadata, NodeId nodeId, List<Item<T, R>> group, int maxBytes) {
+        private void callNode(MetadataView metadata, NodeId nodeId, List<Item<T, R>> group, int maxBytes) {
             // The hedge timer and a failure share one follow-up, so the number of requests in flight cannot multiply.
             var followedUp = new AtomicBoolean();
             Runnable followUp = () -> {
@@ -233,7 +233,7 @@ public final class ReplicaRouter {
         private void failRead() {
             result.completeExceptionally(new ServiceException(
                     StorageError.STORAGE_UNAVAILABLE,
-                    ("No storage replica answered for streamId=%s at logIndex=%d within %d s (%s). Tablets cannot catch up until one does. "
+                    ("No storage replica answered for streamId=%s at logIndex=%d within %d s (%s). Clients cannot catch up until one does. "
                                     + "Remedy: restart or replace the failed storage nodes.")
                             .formatted(point.streamId(), point.logIndex(), READ_TIMEOUT.toSeconds(), lastFailure)));
         }

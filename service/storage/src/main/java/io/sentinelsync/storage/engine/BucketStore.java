@@ -7,8 +7,8 @@ import io.sentinelsync.rocksdb.RocksBatch;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.rocksdb.RocksFamily;
 import io.sentinelsync.rocksdb.RocksResources;
-import io.sentinelsync.rocksdb.RocksSnapshot;
 import io.sentinelsync.rocksdb.RocksStore;
+import io.sentinelsync.rocksdb.RocksView;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.StreamHead;
@@ -98,14 +98,14 @@ public final class BucketStore implements AutoCloseable {
     }
 
     /** Opens a consistent view that includes the entry of any head that {@link #getHead} has returned. */
-    public StoreSnapshot openSnapshot() {
+    public StoreView openView() {
         while (true) {
             PartitionState state = partitions;
-            RocksSnapshot snapshot = database.openSnapshot();
+            RocksView view = database.openView();
             if (state.getGeneration() == partitions.getGeneration()) {
-                return new StoreSnapshot(snapshot, state, limits);
+                return new StoreView(view, state, limits);
             }
-            snapshot.close();
+            view.close();
         }
     }
 
@@ -125,7 +125,7 @@ public final class BucketStore implements AutoCloseable {
         writeLocked(batch -> deletePartitions(batch, dropped));
     }
 
-    /** Opens a snapshot of up to {@code maxPartitionCount} of the {@code requested} partitions that are complete. */
+    /** Opens a view of up to {@code maxPartitionCount} of the {@code requested} partitions that are complete. */
     public PartitionExport openExport(BitSet requested, int maxPartitionCount) {
         writeLock.lock();
         try {
@@ -134,7 +134,7 @@ public final class BucketStore implements AutoCloseable {
                     .filter(partitions::isComplete)
                     .limit(maxPartitionCount)
                     .forEach(exported::set);
-            return new PartitionExport(database.openSnapshot(), partitions, head, exported, limits, sharesRows);
+            return new PartitionExport(database.openView(), partitions, head, exported, limits, sharesRows);
         } finally {
             writeLock.unlock();
         }
@@ -250,7 +250,7 @@ public final class BucketStore implements AutoCloseable {
         return database.getDiskBytes(Families.HISTORY);
     }
 
-    /** Does not flush. Waits for open snapshots and exports. */
+    /** Does not flush. Waits for open views and exports. */
     @Override
     public void close() {
         database.close();
@@ -371,7 +371,7 @@ public final class BucketStore implements AutoCloseable {
                         .withFeedStart(deleted, head.lastOpId()));
     }
 
-    /** Publishes {@code state} before the commit, so that no snapshot lists a partition whose keys are deleted. */
+    /** Publishes {@code state} before the commit, so that no view lists a partition whose keys are deleted. */
     private void commitPartitions(RocksBatch batch, PartitionState state) {
         partitions = state;
         PARTITIONS.writeValue(batch, state);

@@ -9,7 +9,7 @@ import io.sentinelsync.storage.StorageError;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** One bucket in a database snapshot, limited to the operations up to {@code throughOpId}. */
+/** One bucket in a database view, limited to the operations up to {@code throughOpId}. */
 record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long throughOpId) {
     BucketView {
         if (throughOpId < head.compactedOpId) {

@@ -1,7 +1,7 @@
 package io.sentinelsync.storage.engine;
 
 import io.sentinelsync.rocksdb.RocksCursor;
-import io.sentinelsync.rocksdb.RocksSnapshot;
+import io.sentinelsync.rocksdb.RocksView;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -143,10 +143,10 @@ public final class Compactor {
         }
 
         private Sweep planSweep() {
-            try (RocksSnapshot snapshot = store.getDatabase().openSnapshot()) {
-                BucketHead head = BucketHead.readFrom(snapshot, keys);
+            try (RocksView view = store.getDatabase().openView()) {
+                BucketHead head = BucketHead.readFrom(view, keys);
                 var sweep = new Sweep(head, bounds.horizonOpId());
-                new BucketView(snapshot, keys, head, sweep.getHorizonOpId())
+                new BucketView(view, keys, head, sweep.getHorizonOpId())
                         .visitEntries(head.sweptOpId, entry -> sweep.addEntryWithLimit(entry, limits.sweepRowCount()));
                 return sweep;
             }

@@ -7,7 +7,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.rocksdb.RocksError;
 import io.sentinelsync.rocksdb.RocksFamily;
-import io.sentinelsync.rocksdb.RocksSnapshot;
+import io.sentinelsync.rocksdb.RocksView;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.StreamHead;
 import java.util.ArrayDeque;
@@ -17,7 +17,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Streams the stored records of some partitions from a snapshot, in chunks, with all payloads unpacked. Thread-safe. */
+/** Streams the stored records of some partitions from a view, in chunks, with all payloads unpacked. Thread-safe. */
 public final class PartitionExport implements AutoCloseable {
     /** This version can contain the records of {@link SharedRows}. */
     static final int SHARED_ROWS_VERSION = 2;
@@ -29,7 +29,7 @@ public final class PartitionExport implements AutoCloseable {
 
     private record PackedEntry(BucketKeys keys, IndexEntry entry) {}
 
-    private final RocksSnapshot snapshot;
+    private final RocksView view;
     private final PayloadReader payloads;
     private final StreamHead head;
     private final BitSet partitions;
@@ -52,7 +52,7 @@ public final class PartitionExport implements AutoCloseable {
     private boolean closed;
 
     PartitionExport(
-            RocksSnapshot snapshot,
+            RocksView view,
             PartitionState state,
             StreamHead head,
             BitSet partitions,
@@ -60,10 +60,10 @@ public final class PartitionExport implements AutoCloseable {
             boolean sharesRows) {
         this.limits = limits;
         this.sharesRows = sharesRows;
-        this.snapshot = snapshot;
+        this.view = view;
         this.head = head;
         this.partitions = partitions;
-        payloads = new PayloadReader(snapshot, state);
+        payloads = new PayloadReader(view, state);
         for (int partition : partitions.stream().toArray()) {
             for (RocksFamily family : Families.PARTITIONED) {
                 remainingRanges.add(new KeyRange(family, partition, Bytes.wrap(BucketKeys.getPartitionKey(partition))));
@@ -71,7 +71,7 @@ public final class PartitionExport implements AutoCloseable {
         }
     }
 
-    /** Returns the head at which the snapshot was taken. */
+    /** Returns the head at which the view was taken. */
     public StreamHead getHead() {
         return head;
     }
@@ -93,7 +93,7 @@ public final class PartitionExport implements AutoCloseable {
                 new BinaryWriter(maxBytes + maxBytes / 8).writeByte(sharesRows ? SHARED_ROWS_VERSION : FIRST_VERSION);
         while (writePackedPayloads(chunk, maxBytes) && !remainingRanges.isEmpty()) {
             KeyRange range = remainingRanges.remove();
-            try (RocksCursor cursor = snapshot.openCursor(
+            try (RocksCursor cursor = view.openCursor(
                     range.family(), range.startKey().toArray(), BucketKeys.getPartitionKey(range.partition() + 1))) {
                 for (; writePackedPayloads(chunk, maxBytes) && cursor.isValid(); cursor.next()) {
                     if (range.family().equals(Families.PAYLOADS)) {
@@ -115,7 +115,7 @@ public final class PartitionExport implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         payloads.close();
-        snapshot.close();
+        view.close();
     }
 
     /** Returns whether {@code chunk} has remaining capacity. */

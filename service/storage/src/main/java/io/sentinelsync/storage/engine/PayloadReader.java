@@ -15,7 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Loads payloads from a snapshot: from packs, or from their own entries. Not thread-safe. */
+/** Loads payloads from a view: from packs, or from their own entries. Not thread-safe. */
 final class PayloadReader implements AutoCloseable {
     private final RocksReader reader;
     private final PartitionState partitions;

@@ -1,7 +1,7 @@
 package io.sentinelsync.storage.placement;
 
 import io.sentinelsync.cluster.Liveness;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  *
  * @param statistics has no entry for a node that did not answer
  */
-public record CopyInventory(MetadataSnapshot metadata, Map<NodeId, NodeStatistics> statistics, Liveness liveness) {
+public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> statistics, Liveness liveness) {
     /**
      * Drops the leaving nodes of each partition whose owners all have a current copy for every stream.
      *

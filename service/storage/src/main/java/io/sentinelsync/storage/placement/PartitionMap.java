@@ -1,7 +1,7 @@
 package io.sentinelsync.storage.placement;
 
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
 import java.util.BitSet;
@@ -46,8 +46,8 @@ public record PartitionMap(long version, List<Assignment> assignments) {
         assignments = List.copyOf(assignments);
     }
 
-    public static PartitionMap readFrom(MetadataSnapshot snapshot) {
-        return snapshot.get(KEY).orElse(EMPTY);
+    public static PartitionMap readFrom(MetadataView metadata) {
+        return metadata.get(KEY).orElse(EMPTY);
     }
 
     public BitSet findOwnedPartitions(NodeId nodeId) {

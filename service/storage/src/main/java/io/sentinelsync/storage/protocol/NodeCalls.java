@@ -1,7 +1,7 @@
 package io.sentinelsync.storage.protocol;
 
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.FailureTimeouts;
@@ -22,7 +22,7 @@ public final class NodeCalls {
     private NodeCalls() {}
 
     public static <Q, R> CompletableFuture<R> callNode(
-            Rpc rpc, MetadataSnapshot metadata, NodeId nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+            Rpc rpc, MetadataView metadata, NodeId nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
         return metadata.get(NodeRecord.TABLE.getKey(nodeId))
                 .map(node -> rpc.call(node.address(), method, request, timeout))
                 .orElseGet(() -> CompletableFuture.failedFuture(new ServiceException(
@@ -30,7 +30,7 @@ public final class NodeCalls {
     }
 
     /** Requests the statistics of every live storage node. Never fails: a node that does not respond is omitted. */
-    public static CompletableFuture<CopyInventory> collectInventory(ClusterClient cluster, MetadataSnapshot metadata) {
+    public static CompletableFuture<CopyInventory> collectInventory(ClusterClient cluster, MetadataView metadata) {
         List<NodeRecord> storageNodes = metadata.list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.STORAGE))
                 .toList();

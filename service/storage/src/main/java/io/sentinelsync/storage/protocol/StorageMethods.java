@@ -4,8 +4,8 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketSummary;
@@ -19,41 +19,47 @@ import java.util.Set;
 
 /** The procedures of a storage node. The suffix of each name is the version of its wire format. */
 public final class StorageMethods {
-    /** Requests a snapshot of some of {@code partitions} that includes the log entry {@code minIndex}. */
+    /** Requests a view of some of {@code partitions} that includes the log entry {@code minIndex}. */
     public record OpenCopyRequest(StreamId streamId, Set<Integer> partitions, long minIndex) {}
 
-    /** A snapshot of {@code partitions} at {@code head}. It expires after its last chunk, or when it is left idle. */
+    /** A view of {@code partitions} at {@code head}. It expires after its last chunk, or when it is left idle. */
     public record CopySession(long sessionId, Set<Integer> partitions, StreamHead head) {}
 
     /** Chunks must be read in order from 0, each once. An empty chunk ends the session. */
     public record ChunkRequest(StreamId streamId, long sessionId, long chunkIndex) {}
 
-    /** Summaries are small and delay a tablet's first checkpoint, so they do not queue behind pages and copies. */
+    /** Summaries are small and delay a client's first checkpoint, so they do not queue behind pages and copies. */
     public static final RpcMethod<ReadRequest<String>, List<Optional<BucketSummary>>> READ_SUMMARIES = createReadMethod(
             "storage.readSummaries.1",
-            Lane.CONTROL,
+            TrafficClass.CONTROL,
             new Codec<>((bucket, writer) -> writer.writeString(bucket), BinaryReader::readString),
             new Codec<>(BucketSummary::writeTo, BucketSummary::readFrom));
 
     public static final RpcMethod<ReadRequest<BucketRange>, List<Optional<BucketPage>>> READ_PAGES = createReadMethod(
             "storage.readPages.1",
-            Lane.BULK,
+            TrafficClass.BULK,
             new Codec<>(BucketRange::writeTo, BucketRange::readFrom),
             new Codec<>(BucketPage::writeTo, BucketPage::readFrom));
     public static final RpcMethod<ReadRequest<RowCursor>, List<Optional<RowPage>>> LIST_ROWS = createReadMethod(
-            "storage.listRows.1", Lane.BULK, Codec.ofJson(RowCursor.class), Codec.ofJson(RowPage.class));
+            "storage.listRows.1", TrafficClass.BULK, Codec.ofJson(RowCursor.class), Codec.ofJson(RowPage.class));
     public static final RpcMethod<OpenCopyRequest, CopySession> OPEN_COPY = new RpcMethod<>(
-            "storage.openCopy.1", Lane.CONTROL, Codec.ofJson(OpenCopyRequest.class), Codec.ofJson(CopySession.class));
+            "storage.openCopy.1",
+            TrafficClass.CONTROL,
+            Codec.ofJson(OpenCopyRequest.class),
+            Codec.ofJson(CopySession.class));
     public static final RpcMethod<ChunkRequest, Bytes> READ_CHUNK =
-            new RpcMethod<>("storage.readChunk.1", Lane.BULK, Codec.ofJson(ChunkRequest.class), Codec.BYTES);
+            new RpcMethod<>("storage.readChunk.1", TrafficClass.BULK, Codec.ofJson(ChunkRequest.class), Codec.BYTES);
     public static final RpcMethod<Boolean, NodeStatistics> GET_STATISTICS = new RpcMethod<>(
-            "storage.getStatistics.1", Lane.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(NodeStatistics.class));
+            "storage.getStatistics.1",
+            TrafficClass.CONTROL,
+            RpcMethod.ACKNOWLEDGEMENT,
+            Codec.ofJson(NodeStatistics.class));
 
     private StorageMethods() {}
 
     /** A result is empty if the replica has no complete copy of the item's partition. */
     private static <T, R> RpcMethod<ReadRequest<T>, List<Optional<R>>> createReadMethod(
-            String name, Lane lane, Codec<T> itemCodec, Codec<R> resultCodec) {
+            String name, TrafficClass trafficClass, Codec<T> itemCodec, Codec<R> resultCodec) {
         Codec<List<Optional<R>>> responseCodec = new Codec<>(
                 (results, writer) -> writer.writeList(results, (result, output) -> {
                     output.writeBoolean(result.isPresent());
@@ -61,6 +67,6 @@ public final class StorageMethods {
                 }),
                 reader -> reader.readList(input ->
                         input.readBoolean() ? Optional.of(resultCodec.decoder().apply(input)) : Optional.empty()));
-        return new RpcMethod<>(name, lane, ReadRequest.createCodec(itemCodec), responseCodec);
+        return new RpcMethod<>(name, trafficClass, ReadRequest.createCodec(itemCodec), responseCodec);
     }
 }

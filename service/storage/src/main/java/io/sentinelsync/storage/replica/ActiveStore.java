@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -15,7 +15,7 @@ import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.storage.engine.CompactionBounds;
 import io.sentinelsync.storage.engine.PartitionSets;
 import io.sentinelsync.storage.engine.PartitionState;
-import io.sentinelsync.storage.engine.StoreSnapshot;
+import io.sentinelsync.storage.engine.StoreView;
 import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.placement.ResumeFloor;
 import io.sentinelsync.storage.protocol.StorageMethods;
@@ -83,7 +83,7 @@ final class ActiveStore {
     }
 
     /** Moves the store toward the partitions that {@code metadata} assigns to this node, and starts due maintenance. */
-    void reconcileStore(MetadataSnapshot metadata) {
+    void reconcileStore(MetadataView metadata) {
         if (metadata.isEnabled(FeatureLevel.LEVEL_2)) {
             store.enableSharedRows();
         }
@@ -150,7 +150,7 @@ final class ActiveStore {
     }
 
     /** Thread-safe. */
-    <R> R readSnapshot(long throughOpId, BiFunction<StoreSnapshot, CompactionBounds, R> query) {
+    <R> R readView(long throughOpId, BiFunction<StoreView, CompactionBounds, R> query) {
         // If the log lost a suffix that this store had applied, an index names other entries, but operation IDs repeat.
         StreamHead head = store.getHead();
         if (throughOpId > Math.max(head.checkpointId(), head.lastOpId())) {
@@ -159,8 +159,8 @@ final class ActiveStore {
                     "The replica of streamId=%s is at head=%s, below throughOpId=%d."
                             .formatted(streamId, head, throughOpId));
         }
-        try (StoreSnapshot snapshot = store.openSnapshot()) {
-            return query.apply(snapshot, maintenance.getBounds());
+        try (StoreView view = store.openView()) {
+            return query.apply(view, maintenance.getBounds());
         }
     }
 
@@ -196,7 +196,7 @@ final class ActiveStore {
     }
 
     void close(boolean flush) {
-        // Excludes a concurrent openCopySession, whose snapshot would keep the store from closing.
+        // Excludes a concurrent openCopySession, whose view would keep the store from closing.
         synchronized (this) {
             closed = true;
         }
@@ -222,7 +222,7 @@ final class ActiveStore {
         checkState(!closed, "The store of streamId=%s is closed", streamId);
     }
 
-    private long readRequestedFloor(MetadataSnapshot metadata) {
+    private long readRequestedFloor(MetadataView metadata) {
         return metadata.get(ResumeFloor.TABLE.getKey(streamId))
                 .map(ResumeFloor::checkpointId)
                 .orElse(0L);

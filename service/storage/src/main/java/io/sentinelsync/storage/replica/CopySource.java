@@ -21,7 +21,7 @@ final class CopySource {
     private static final int MAX_CHUNK_BYTES = 512 << 10;
 
     /**
-     * Bounds the work that a failed session loses, the time for which its snapshot retains deleted data, and the part of a
+     * Bounds the work that a failed session loses, the time for which its view retains deleted data, and the part of a
      * repair that waits for the slowest peer.
      */
     private static final long SESSION_BYTES = 64 << 20;

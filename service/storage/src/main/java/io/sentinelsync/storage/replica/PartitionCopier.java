@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies missing partitions from all peers at once, with a thread for each session.
  *
- * <p>The feed pauses while a session opens, so the peer's snapshot is at or after the store's position. The feed then
- * resumes with the new partitions and supplies everything after the snapshot, however long the transfer takes.
+ * <p>The feed pauses while a session opens, so the peer's view is at or after the store's position. The feed then
+ * resumes with the new partitions and supplies everything after the view, however long the transfer takes.
  */
 final class PartitionCopier {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionCopier.class);
@@ -122,7 +122,7 @@ final class PartitionCopier {
     private Map<NodeId, BitSet> findPeerCopies(long minIndex) {
         Map<NodeId, BitSet> copies = new LinkedHashMap<>();
         CopyInventory inventory = NodeCalls.collectInventory(
-                        cluster, cluster.metadata().getSnapshot())
+                        cluster, cluster.metadata().getView())
                 .join();
         List<NodeStatistics> nodes = new ArrayList<>(inventory.statistics().values());
         Collections.shuffle(nodes);
@@ -237,7 +237,7 @@ final class PartitionCopier {
     }
 
     private <Q, R> CompletableFuture<R> callSource(NodeId source, RpcMethod<Q, R> method, Q request, Duration timeout) {
-        return NodeCalls.callNode(cluster.rpc(), cluster.metadata().getSnapshot(), source, method, request, timeout);
+        return NodeCalls.callNode(cluster.rpc(), cluster.metadata().getView(), source, method, request, timeout);
     }
 
     /** Reports any failure as REPLICA_UNAVAILABLE, so that the peer's corruption is not mistaken for a local one. */

@@ -10,7 +10,7 @@ import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.CompactionBounds;
-import io.sentinelsync.storage.engine.StoreSnapshot;
+import io.sentinelsync.storage.engine.StoreView;
 import io.sentinelsync.storage.protocol.StorageMethods;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.compression.RowDecompressor;
@@ -57,7 +57,7 @@ public final class RequestHandlers implements AutoCloseable {
                 request -> serveRead(
                         summaries,
                         request.point(),
-                        (snapshot, bounds) -> snapshot.readSummaries(
+                        (view, bounds) -> view.readSummaries(
                                 request.items(), request.point().throughOpId())));
         rpc.register(
                 StorageMethods.READ_PAGES,
@@ -67,15 +67,15 @@ public final class RequestHandlers implements AutoCloseable {
                                 ? laterPages
                                 : firstPages,
                         request.point(),
-                        (snapshot, bounds) -> snapshot.readPages(
+                        (view, bounds) -> view.readPages(
                                 request.items(), request.point().throughOpId(), request.maxBytes(), bounds)));
         rpc.register(
                 StorageMethods.LIST_ROWS,
                 request -> serveRead(
                         verification,
                         request.point(),
-                        (snapshot, bounds) -> request.items().stream()
-                                .map(cursor -> snapshot.listRows(
+                        (view, bounds) -> request.items().stream()
+                                .map(cursor -> view.listRows(
                                         cursor,
                                         request.point().throughOpId(),
                                         createRowReader(
@@ -97,7 +97,7 @@ public final class RequestHandlers implements AutoCloseable {
     }
 
     private <R> CompletableFuture<R> serveRead(
-            Pool pool, ReadPoint point, BiFunction<StoreSnapshot, CompactionBounds, R> query) {
+            Pool pool, ReadPoint point, BiFunction<StoreView, CompactionBounds, R> query) {
         ActiveStore store = getStore(point.streamId());
         if (!pool.permits().tryAcquire()) {
             throw createOverloadError();
@@ -107,7 +107,7 @@ public final class RequestHandlers implements AutoCloseable {
                     if (System.nanoTime() - startNanos > MAX_QUEUE_TIME.toNanos()) {
                         throw createOverloadError();
                     }
-                    return store.readSnapshot(point.throughOpId(), query);
+                    return store.readView(point.throughOpId(), query);
                 })
                 .whenComplete((result, failure) -> {
                     pool.permits().release();

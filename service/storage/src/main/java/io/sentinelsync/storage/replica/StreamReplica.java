@@ -108,7 +108,7 @@ public final class StreamReplica {
         }
         getActiveStore()
                 .ifPresent(store ->
-                        store.reconcileStore(environment.cluster.metadata().getSnapshot()));
+                        store.reconcileStore(environment.cluster.metadata().getView()));
     }
 
     private void closeStore(boolean deleteData) {

@@ -5,7 +5,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -97,7 +97,7 @@ public final class PartitionController implements AutoCloseable {
     }
 
     private void planOwners() {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         if (metadata.getVersion() == plannedMetadataVersion) {
             return;
         }
@@ -109,7 +109,7 @@ public final class PartitionController implements AutoCloseable {
         plannedMetadataVersion = metadata.getVersion();
     }
 
-    private static void removeUnusedRecords(MetadataSnapshot metadata, MetadataChanges changes) {
+    private static void removeUnusedRecords(MetadataView metadata, MetadataChanges changes) {
         PartitionMap map = PartitionMap.readFrom(metadata);
         for (NodeRecord node : metadata.list(NodeRecord.TABLE)) {
             if (node.lifecycle() == NodeLifecycle.REMOVING
@@ -130,7 +130,7 @@ public final class PartitionController implements AutoCloseable {
     }
 
     private void inspectCopies() {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         Map<StreamId, Long> recentIndexes = Map.copyOf(headIndexes);
         headIndexes.clear();
         if (PartitionMap.readFrom(metadata).countMovingPartitions() > 0) {
@@ -160,25 +160,25 @@ public final class PartitionController implements AutoCloseable {
         }
         var loss = new LostStream(streamId, lostPartitions);
         if (lossCounts.merge(streamId, 1, Integer::sum) >= INSPECTIONS_BEFORE_LOSS
-                && !cluster.metadata().getSnapshot().get(key).equals(Optional.of(loss))) {
+                && !cluster.metadata().getView().get(key).equals(Optional.of(loss))) {
             cluster.metadata()
                     .update((metadata, changes) -> changes.put(key, loss))
                     .join();
             events.recordEvent(
                     StorageError.PARTITION_LOST,
                     streamId,
-                    "No copy of partitionCount=%d remains. The stream is rebuilt from the source under a new ID; tablets keep their data and then download it again."
+                    "No copy of partitionCount=%d remains. The stream is rebuilt from the source under a new ID; clients keep their data and then download it again."
                             .formatted(lostPartitions.size()));
         }
     }
 
     /** Commits {@code newMap} unless the map or the set of streams has changed since {@code basis}. */
-    private void replaceMap(MetadataSnapshot basis, PartitionMap newMap) {
+    private void replaceMap(MetadataView basis, PartitionMap newMap) {
         PartitionMap oldMap = PartitionMap.readFrom(basis);
         if (newMap.version() == oldMap.version()) {
             return;
         }
-        MetadataSnapshot result = cluster.metadata()
+        MetadataView result = cluster.metadata()
                 .update((metadata, changes) -> {
                     if (PartitionMap.readFrom(metadata).version() == oldMap.version()
                             && metadata.list(StreamRecord.TABLE).equals(basis.list(StreamRecord.TABLE))) {
@@ -196,10 +196,10 @@ public final class PartitionController implements AutoCloseable {
         }
     }
 
-    /** Skips the round trip to the metadata group if {@code updater} changes nothing in the local snapshot. */
-    private void updateIfNeeded(BiConsumer<MetadataSnapshot, MetadataChanges> updater) {
+    /** Skips the round trip to the metadata group if {@code updater} changes nothing in the local view. */
+    private void updateIfNeeded(BiConsumer<MetadataView, MetadataChanges> updater) {
         var changes = new MetadataChanges();
-        updater.accept(cluster.metadata().getSnapshot(), changes);
+        updater.accept(cluster.metadata().getView(), changes);
         if (!changes.isEmpty()) {
             cluster.metadata().update(updater).join();
         }

@@ -111,7 +111,7 @@ public final class ReplicaVerifier {
                             .toList(),
                     nodeId -> NodeCalls.callNode(
                             cluster.rpc(),
-                            cluster.metadata().getSnapshot(),
+                            cluster.metadata().getView(),
                             nodeId,
                             StorageMethods.LIST_ROWS,
                             request,
@@ -179,8 +179,6 @@ public final class ReplicaVerifier {
     }
 
     private PartitionMap.Assignment getAssignment(int partition) {
-        return PartitionMap.readFrom(cluster.metadata().getSnapshot())
-                .assignments()
-                .get(partition);
+        return PartitionMap.readFrom(cluster.metadata().getView()).assignments().get(partition);
     }
 }

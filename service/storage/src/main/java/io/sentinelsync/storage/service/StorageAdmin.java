@@ -2,7 +2,7 @@ package io.sentinelsync.storage.service;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataKey;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.NodeStatistics;
@@ -34,7 +34,7 @@ public final class StorageAdmin {
 
     /** Never fails: a node that does not answer within two seconds is left out. */
     public CompletableFuture<StorageStatus> readStatus() {
-        MetadataSnapshot metadata = cluster.metadata().getSnapshot();
+        MetadataView metadata = cluster.metadata().getView();
         PartitionMap map = PartitionMap.readFrom(metadata);
         return NodeCalls.collectInventory(cluster, metadata)
                 .thenApply(inventory -> new StorageStatus(
@@ -63,7 +63,7 @@ public final class StorageAdmin {
     }
 
     private CompletableFuture<Long> awaitFloor(StreamId streamId, long floorOpId, int remainingPollCount) {
-        return NodeCalls.collectInventory(cluster, cluster.metadata().getSnapshot())
+        return NodeCalls.collectInventory(cluster, cluster.metadata().getView())
                 .thenComposeAsync(
                         inventory -> {
                             boolean isPending = inventory.statistics().values().stream()

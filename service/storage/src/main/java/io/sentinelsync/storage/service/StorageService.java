@@ -10,7 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
@@ -81,7 +81,7 @@ public final class StorageService implements AutoCloseable {
         environment = new ReplicaEnvironment(
                 cluster, events, meters, diskBudget, backgroundBudget, onFatalError, feeds, resources, settings);
         handlers = new RequestHandlers(environment, streamId -> Optional.ofNullable(replicas.get(streamId)));
-        deleteOrphanedStores(cluster.metadata().getSnapshot());
+        deleteOrphanedStores(cluster.metadata().getView());
         cluster.rpc()
                 .register(
                         StorageMethods.GET_STATISTICS,
@@ -94,8 +94,7 @@ public final class StorageService implements AutoCloseable {
 
     /** Returns this node's statistics; {@link StorageAdmin#readStatus} gives those of the cluster. */
     public NodeStatistics getStatistics() {
-        long mapVersion =
-                PartitionMap.readFrom(cluster.metadata().getSnapshot()).version();
+        long mapVersion = PartitionMap.readFrom(cluster.metadata().getView()).version();
         return new NodeStatistics(
                 cluster.nodeId(),
                 mapVersion,
@@ -118,7 +117,7 @@ public final class StorageService implements AutoCloseable {
         environment.close();
     }
 
-    private synchronized void updateReplicas(MetadataSnapshot metadata) {
+    private synchronized void updateReplicas(MetadataView metadata) {
         if (closed) {
             return;
         }
@@ -148,7 +147,7 @@ public final class StorageService implements AutoCloseable {
     }
 
     /** Frees the streams that were deleted while this node was down. */
-    private void deleteOrphanedStores(MetadataSnapshot metadata) {
+    private void deleteOrphanedStores(MetadataView metadata) {
         if (!Files.isDirectory(directory) || PartitionMap.readFrom(metadata).version() == 0) {
             return;
         }

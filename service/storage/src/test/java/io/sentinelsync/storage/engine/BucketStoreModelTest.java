@@ -126,9 +126,9 @@ class BucketStoreModelTest {
             clientCheckpoints.put(client, model.getHead().checkpointId());
         }
         long checkpointId = clientCheckpoints.get(client);
-        try (StoreSnapshot snapshot = replica.store.openSnapshot()) {
+        try (StoreView view = replica.store.openView()) {
             BucketRange range = client.getRange();
-            BucketPage page = snapshot.readPages(List.of(range), checkpointId, 1 + random.nextInt(1200), replica.bounds)
+            BucketPage page = view.readPages(List.of(range), checkpointId, 1 + random.nextInt(1200), replica.bounds)
                     .get(0)
                     .orElseThrow();
             assertThat(page.hasMore() && page.operations().isEmpty())
@@ -156,9 +156,9 @@ class BucketStoreModelTest {
     private void checkSummary(Replica replica) {
         String bucket = "b" + random.nextInt(BUCKET_COUNT);
         long throughOpId = chooseRecentCheckpoint(10) + random.nextInt(6);
-        try (StoreSnapshot snapshot = replica.store.openSnapshot()) {
+        try (StoreView view = replica.store.openView()) {
             BucketSummary summary =
-                    snapshot.readSummaries(List.of(bucket), throughOpId).get(0).orElseThrow();
+                    view.readSummaries(List.of(bucket), throughOpId).get(0).orElseThrow();
             assertThat(summary.checksum()).isEqualTo(model.computeChecksum(bucket, throughOpId));
             assertThat(summary.lastOpId())
                     .isEqualTo(model.listOperations(bucket, throughOpId).stream()
@@ -200,8 +200,8 @@ class BucketStoreModelTest {
         String bucket = "b" + random.nextInt(BUCKET_COUNT);
         long checkpointId = model.getHead().checkpointId();
         List<Long> opIds = new ArrayList<>();
-        try (StoreSnapshot first = replicas.get(0).store.openSnapshot();
-                StoreSnapshot second = replicas.get(1).store.openSnapshot()) {
+        try (StoreView first = replicas.get(0).store.openView();
+                StoreView second = replicas.get(1).store.openView()) {
             RowCursor cursor = RowCursor.atStart(Buckets.getPartition(bucket));
             while (cursor != null) {
                 RowPage page =

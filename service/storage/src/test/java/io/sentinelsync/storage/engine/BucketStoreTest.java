@@ -283,8 +283,8 @@ class BucketStoreTest {
     }
 
     private BucketPage readPage(BucketRange range, long checkpointId) {
-        try (StoreSnapshot snapshot = store.openSnapshot()) {
-            return snapshot.readPages(List.of(range), checkpointId, 64 << 10, bounds)
+        try (StoreView view = store.openView()) {
+            return view.readPages(List.of(range), checkpointId, 64 << 10, bounds)
                     .get(0)
                     .orElseThrow();
         }

@@ -214,10 +214,10 @@ public final class LayoutBenchmark {
 
     private void readSummaries() {
         for (int count = 0; count < SUMMARY_COUNT; count++) {
-            try (StoreSnapshot snapshot = store.openSnapshot()) {
+            try (StoreView view = store.openView()) {
                 String bucket = formatBucket(random.nextInt(bucketCount));
                 checkState(
-                        snapshot.readSummaries(List.of(bucket), lastOpId)
+                        view.readSummaries(List.of(bucket), lastOpId)
                                         .get(0)
                                         .orElseThrow()
                                         .lastOpId()
@@ -238,8 +238,8 @@ public final class LayoutBenchmark {
         for (int bucket : buckets) {
             BucketPage page = new BucketPage(formatBucket(bucket), List.of(), 0, Bytes.EMPTY, true);
             while (page.hasMore()) {
-                try (StoreSnapshot snapshot = store.openSnapshot()) {
-                    page = snapshot.readPages(List.of(page.getNextRange()), lastOpId, 1 << 20, bounds)
+                try (StoreView view = store.openView()) {
+                    page = view.readPages(List.of(page.getNextRange()), lastOpId, 1 << 20, bounds)
                             .get(0)
                             .orElseThrow();
                 }
@@ -314,7 +314,7 @@ public final class LayoutBenchmark {
     }
 
     private static String formatBucket(int bucket) {
-        return "work_orders|0[\"tablet-" + bucket + "\"]";
+        return "work_orders|0[\"client-" + bucket + "\"]";
     }
 
     private byte[] generateRandomBytes() {

@@ -159,8 +159,8 @@ class PartitionCopyTest {
     private void checkBucket(BucketStore store, String bucket) {
         long checkpointId = model.getHead().checkpointId();
         new ModelClient(bucket).syncToCheckpoint(model, checkpointId, range -> {
-            try (StoreSnapshot snapshot = store.openSnapshot()) {
-                return snapshot.readPages(List.of(range), checkpointId, CHUNK_BYTES, CompactionBounds.NONE)
+            try (StoreView view = store.openView()) {
+                return view.readPages(List.of(range), checkpointId, CHUNK_BYTES, CompactionBounds.NONE)
                         .get(0)
                         .orElseThrow();
             }

@@ -3,7 +3,7 @@ package io.sentinelsync.storage.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -47,7 +47,7 @@ class CopyInventoryTest {
                     STREAM_ID, 1, appliedIndex, 0, false, 0, 0, ALL_PARTITIONS, Set.of(), 0, 0, 0);
             statistics.put(id, new NodeStatistics(id, 1, List.of(replica)));
         }
-        return new CopyInventory(MetadataSnapshot.EMPTY.applyChanges(1, changes), statistics, id -> true)
+        return new CopyInventory(MetadataView.EMPTY.applyChanges(1, changes), statistics, id -> true)
                 .countUnderReplicatedPartitions(3);
     }
 }

@@ -110,9 +110,9 @@ final class DictionaryTrainer {
     }
 
     private CompletableFuture<?> storeDictionary(RowDictionary dictionary) {
-        return metadata.update((snapshot, changes) -> {
-            List<RowDictionary> stored = RowDictionary.listDictionaries(snapshot, streamId);
-            if (snapshot.get(StreamRecord.TABLE.getKey(streamId)).isEmpty()
+        return metadata.update((metadataView, changes) -> {
+            List<RowDictionary> stored = RowDictionary.listDictionaries(metadataView, streamId);
+            if (metadataView.get(StreamRecord.TABLE.getKey(streamId)).isEmpty()
                     || stored.size() >= MAX_DICTIONARY_COUNT
                     || stored.stream().anyMatch(other -> other.table().equals(dictionary.table()))) {
                 return;
@@ -120,7 +120,7 @@ final class DictionaryTrainer {
             // Two tables with the same rows yield the same dictionary, and each needs its own record.
             int id = dictionary.id();
             while (id == RowHeader.NO_DICTIONARY
-                    || snapshot.get(RowDictionary.createKey(streamId, id)).isPresent()) {
+                    || metadataView.get(RowDictionary.createKey(streamId, id)).isPresent()) {
                 id++;
             }
             changes.put(

@@ -3,7 +3,7 @@ package io.sentinelsync.stream.compression;
 import com.github.luben.zstd.ZstdDictCompress;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
@@ -40,12 +40,14 @@ public final class RowCompressor {
 
     /** Returns {@code plain} itself for a lookup row, below feature level 3, and if compression does not shorten it. */
     public Bytes compressRow(String bucket, String table, Bytes plain) {
-        MetadataSnapshot snapshot = metadata.getSnapshot();
-        if (plain.length() < MIN_ROW_BYTES || Buckets.isLookup(bucket) || !snapshot.isEnabled(FeatureLevel.LEVEL_3)) {
+        MetadataView metadataView = metadata.getView();
+        if (plain.length() < MIN_ROW_BYTES
+                || Buckets.isLookup(bucket)
+                || !metadataView.isEnabled(FeatureLevel.LEVEL_3)) {
             return plain;
         }
-        if (snapshot.getVersion() > loadedMetadataVersion) {
-            loadDictionaries(snapshot);
+        if (metadataView.getVersion() > loadedMetadataVersion) {
+            loadDictionaries(metadataView);
         }
 
         Dictionary dictionary = dictionariesByTable.get(table);
@@ -58,14 +60,14 @@ public final class RowCompressor {
         return compressed.length() < plain.length() ? compressed : plain;
     }
 
-    private void loadDictionaries(MetadataSnapshot snapshot) {
-        for (RowDictionary stored : RowDictionary.listDictionaries(snapshot, streamId)) {
+    private void loadDictionaries(MetadataView metadataView) {
+        for (RowDictionary stored : RowDictionary.listDictionaries(metadataView, streamId)) {
             dictionariesByTable.computeIfAbsent(stored.table(), table -> {
                 trainer.discardSamples(table);
                 return new Dictionary(
                         stored.id(), new ZstdDictCompress(stored.decodeContent(), RowCodec.COMPRESSION_LEVEL));
             });
         }
-        loadedMetadataVersion = snapshot.getVersion();
+        loadedMetadataVersion = metadataView.getVersion();
     }
 }

@@ -2,7 +2,7 @@ package io.sentinelsync.stream.compression;
 
 import com.github.luben.zstd.ZstdDictDecompress;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.MetadataSnapshot;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
@@ -39,7 +39,7 @@ public final class RowDecompressor {
 
     /** Returns whether this node has the dictionaries of all rows of {@code operations}. */
     public boolean hasDictionaries(List<Operation> operations) {
-        return findMissingId(operations, metadata.getSnapshot()) == RowHeader.NO_DICTIONARY;
+        return findMissingId(operations, metadata.getView()) == RowHeader.NO_DICTIONARY;
     }
 
     /**
@@ -69,7 +69,7 @@ public final class RowDecompressor {
         if (header.dictionaryId() == RowHeader.NO_DICTIONARY) {
             return RowCodec.decompressRow(row, null);
         }
-        ZstdDictDecompress dictionary = findDictionary(header.dictionaryId(), metadata.getSnapshot());
+        ZstdDictDecompress dictionary = findDictionary(header.dictionaryId(), metadata.getView());
         if (dictionary == null) {
             throw createMissingDictionaryError(header.dictionaryId());
         }
@@ -101,24 +101,25 @@ public final class RowDecompressor {
         return result == null ? operations : result;
     }
 
-    /** Returns the ID of a dictionary that a row needs and that neither this object nor {@code snapshot} has. */
-    private int findMissingId(List<Operation> operations, MetadataSnapshot snapshot) {
+    /** Returns the ID of a dictionary that a row needs and that neither this object nor {@code metadataView} has. */
+    private int findMissingId(List<Operation> operations, MetadataView metadataView) {
         for (Operation operation : operations) {
             RowHeader header = RowHeader.findHeader(operation.data());
             if (header != null
                     && header.dictionaryId() != RowHeader.NO_DICTIONARY
-                    && findDictionary(header.dictionaryId(), snapshot) == null) {
+                    && findDictionary(header.dictionaryId(), metadataView) == null) {
                 return header.dictionaryId();
             }
         }
         return RowHeader.NO_DICTIONARY;
     }
 
-    private @Nullable ZstdDictDecompress findDictionary(int id, MetadataSnapshot snapshot) {
+    private @Nullable ZstdDictDecompress findDictionary(int id, MetadataView metadataView) {
         ZstdDictDecompress loaded = dictionaries.get(id);
         return loaded != null
                 ? loaded
-                : snapshot.get(RowDictionary.createKey(streamId, id))
+                : metadataView
+                        .get(RowDictionary.createKey(streamId, id))
                         .map(stored -> dictionaries.computeIfAbsent(
                                 id, unused -> new ZstdDictDecompress(stored.decodeContent())))
                         .orElse(null);
@@ -127,9 +128,9 @@ public final class RowDecompressor {
     /** If the update fails, the next read of the row repeats it. */
     private void reportLoss() {
         var key = RowDictionary.Loss.TABLE.getKey(streamId);
-        Futures.ignoreResult(metadata.update((snapshot, changes) -> {
-            if (snapshot.get(StreamRecord.TABLE.getKey(streamId)).isPresent()
-                    && snapshot.get(key).isEmpty()) {
+        Futures.ignoreResult(metadata.update((metadataView, changes) -> {
+            if (metadataView.get(StreamRecord.TABLE.getKey(streamId)).isPresent()
+                    && metadataView.get(key).isEmpty()) {
                 changes.put(key, new RowDictionary.Loss(streamId));
             }
         }));

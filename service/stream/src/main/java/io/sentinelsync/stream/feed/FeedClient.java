@@ -80,9 +80,9 @@ public final class FeedClient implements Feeds, AutoCloseable {
         var client = new FeedClient(
                 cluster.nodeId(),
                 cluster.rpc(),
-                () -> cluster.metadata().getSnapshot().getFeatureLevel(),
+                () -> cluster.metadata().getView().getFeatureLevel(),
                 streamId -> cluster.metadata()
-                        .getSnapshot()
+                        .getView()
                         .get(StreamPlacement.TABLE.getKey(streamId))
                         .map(placement -> placement.members().stream()
                                 .map(Member::address)
@@ -90,7 +90,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
                         .orElse(List.of()),
                 meters,
                 trace);
-        raftHost.addWitness(
+        raftHost.addSeenIndexSource(
                 groupId -> client.getSeenIndex(new StreamId(groupId)).get());
         return client;
     }

@@ -8,8 +8,8 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
@@ -30,20 +30,23 @@ final class FeedProtocol {
             new Codec<>((id, writer) -> writer.writeLong(id.value()), reader -> new StreamId(reader.readLong()));
 
     static final RpcMethod<StreamId, MemberState> GET_STATE = new RpcMethod<>(
-            "feed.getState", Lane.CONTROL, STREAM_ID, new Codec<>(MemberState::writeTo, MemberState::readFrom));
+            "feed.getState", TrafficClass.CONTROL, STREAM_ID, new Codec<>(MemberState::writeTo, MemberState::readFrom));
     static final RpcMethod<StreamId, StreamHead> READ_LATEST_HEAD =
-            new RpcMethod<>("feed.readLatestHead", Lane.CONTROL, STREAM_ID, StreamHead.CODEC);
+            new RpcMethod<>("feed.readLatestHead", TrafficClass.CONTROL, STREAM_ID, StreamHead.CODEC);
     /** Requires feature level 2. */
     static final RpcMethod<StreamId, StreamHead> READ_UNVERIFIED_HEAD =
-            new RpcMethod<>("feed.readUnverifiedHead", Lane.CONTROL, STREAM_ID, StreamHead.CODEC);
+            new RpcMethod<>("feed.readUnverifiedHead", TrafficClass.CONTROL, STREAM_ID, StreamHead.CODEC);
 
     static final RpcMethod<FlushReport, Boolean> REPORT_FLUSH = new RpcMethod<>(
-            "feed.reportFlush", Lane.CONTROL, Codec.ofJson(FlushReport.class), RpcMethod.ACKNOWLEDGEMENT);
+            "feed.reportFlush", TrafficClass.CONTROL, Codec.ofJson(FlushReport.class), RpcMethod.ACKNOWLEDGEMENT);
 
     static final RpcMethod<Open, Boolean> OPEN = new RpcMethod<>(
-            "feed.open", Lane.FEED, new Codec<>(Open::writeTo, Open::readFrom), RpcMethod.ACKNOWLEDGEMENT);
+            "feed.open", TrafficClass.FEED, new Codec<>(Open::writeTo, Open::readFrom), RpcMethod.ACKNOWLEDGEMENT);
     static final RpcMethod<Update, Boolean> UPDATE = new RpcMethod<>(
-            "feed.update", Lane.FEED, new Codec<>(Update::writeTo, Update::readFrom), RpcMethod.ACKNOWLEDGEMENT);
+            "feed.update",
+            TrafficClass.FEED,
+            new Codec<>(Update::writeTo, Update::readFrom),
+            RpcMethod.ACKNOWLEDGEMENT);
 
     private static final EntryMethods EXPANDED_METHODS = EntryMethods.create(1, FeedEntry.EXPANDED_CODEC);
     private static final EntryMethods SHARED_METHODS = EntryMethods.create(2, FeedEntry.SHARED_CODEC);
@@ -64,7 +67,7 @@ final class FeedProtocol {
                     new RpcMethod<>(
                             "feed.readPartitions",
                             version,
-                            Lane.BULK,
+                            TrafficClass.BULK,
                             new Codec<>(PartitionRead::writeTo, PartitionRead::readFrom),
                             new Codec<>(
                                     (batch, writer) -> batch.writeTo(writer, entryCodec),
@@ -72,7 +75,7 @@ final class FeedProtocol {
                     new RpcMethod<>(
                             "feed.push",
                             version,
-                            Lane.FEED,
+                            TrafficClass.FEED,
                             new Codec<>(
                                     (push, writer) -> push.writeTo(writer, entryCodec),
                                     reader -> Push.readFrom(reader, entryCodec)),

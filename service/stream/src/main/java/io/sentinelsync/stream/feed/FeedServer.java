@@ -93,12 +93,12 @@ public final class FeedServer implements AutoCloseable {
         return new FeedServer(
                 cluster.nodeId(),
                 cluster.rpc(),
-                () -> cluster.metadata().getSnapshot().getFeatureLevel(),
+                () -> cluster.metadata().getView().getFeatureLevel(),
                 () -> cacheBytes
                         / Math.max(
                                 1,
                                 cluster.metadata()
-                                        .getSnapshot()
+                                        .getView()
                                         .list(StreamRecord.TABLE)
                                         .size()),
                 meters);

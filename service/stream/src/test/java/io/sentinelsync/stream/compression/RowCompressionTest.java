@@ -87,16 +87,16 @@ class RowCompressionTest {
         assertThat(compressor.compressRow(Buckets.LOOKUP_PREFIX + "crews", "crews", plain))
                 .isSameAs(plain);
         assertThat(earlierCompressor.compressRow(BUCKET, "orders", plain)).isSameAs(plain);
-        assertThat(earlier.getSnapshot().list(RowDictionary.TABLE)).isEmpty();
+        assertThat(earlier.getView().list(RowDictionary.TABLE)).isEmpty();
 
-        earlier.update((snapshot, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_3));
+        earlier.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_3));
         assertThat(earlierCompressor.compressRow(BUCKET, "orders", plain).length())
                 .isLessThan(100);
     }
 
     @Test
     void readsDictionaryFromQuorumIfLocalCopyLags() {
-        var beforeTraining = metadata.getSnapshot();
+        var beforeTraining = metadata.getView();
         Bytes row = writeRows(compressor, "orders");
         List<Operation> operations = List.of(createPut("a", row), createPut("b", row));
         metadata.staleCopy = beforeTraining;
@@ -133,11 +133,11 @@ class RowCompressionTest {
         Bytes row = writeRows(compressor, "orders");
         metadata.update(RowDictionary::removeUnusedDictionaries);
         assertThat(listDictionaries()).hasSize(1);
-        assertThat(MetadataBackup.exportMetadata(metadata.getSnapshot()).toUtf8())
+        assertThat(MetadataBackup.exportMetadata(metadata.getView()).toUtf8())
                 .doesNotContain(RowDictionary.TABLE.prefix());
         decompressor.decompressRow(row);
 
-        metadata.update((snapshot, changes) -> changes.remove(StreamRecord.TABLE.getKey(STREAM_ID)));
+        metadata.update((metadataView, changes) -> changes.remove(StreamRecord.TABLE.getKey(STREAM_ID)));
         metadata.update(RowDictionary::removeUnusedDictionaries);
         writeRows(compressor, "late");
 
@@ -159,7 +159,7 @@ class RowCompressionTest {
     }
 
     private List<RowDictionary> listDictionaries() {
-        return RowDictionary.listDictionaries(metadata.getSnapshot(), STREAM_ID);
+        return RowDictionary.listDictionaries(metadata.getView(), STREAM_ID);
     }
 
     /** Compresses enough rows to train a dictionary, and returns the last. */
@@ -185,7 +185,7 @@ class RowCompressionTest {
 
     private static FakeMetadata createMetadata(FeatureLevel level) {
         var created = new FakeMetadata(level);
-        created.update((snapshot, changes) -> changes.put(
+        created.update((metadataView, changes) -> changes.put(
                 StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
         return created;
     }

@@ -11,7 +11,7 @@ import io.sentinelsync.bench.check.Commit;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Memberships;
 import io.sentinelsync.bench.workload.Overrides;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.source.MongoServer;
 import java.io.IOException;
@@ -31,7 +31,7 @@ class MongoCommitLogIT {
     void restoresUnchangedFieldsOfUpdatesAndContinuesAfterRestart(@TempDir Path directory) throws IOException {
         String text = BenchWorkloads.extendLightLoad("duration_s: 1\n");
         var fleet = new Fleet(new WorkloadFile("light-load.yaml", text, Overrides.NONE).parseWorkload());
-        String crews = Memberships.getCollectionName(Scope.CREW);
+        String crews = Memberships.getCollectionName(OwnerScope.CREW);
         List<Commit> commits = new ArrayList<>();
         try (MongoServer server = MongoServer.startReplicaSet(directory);
                 var log = new MongoCommitLog(fleet, server.getUri(), "bench")) {

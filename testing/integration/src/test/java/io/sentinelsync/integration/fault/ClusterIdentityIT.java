@@ -111,7 +111,7 @@ class ClusterIdentityIT extends FaultClusterFixture {
         IntStream.range(0, 200)
                 .forEach(index -> requestAnswer(RULE_SET, USER_ID).join());
         long deletedCheckpointId = confirmEdit().id();
-        tablet.close();
+        syncClient.close();
         cluster.getAdmin().deleteRuleSet(RULE_SET);
         listNodes().forEach(cluster::killNode);
         simulator.injectFault(new Fault.RestoreBackup(false));

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Starts each test with a healthy cluster of three nodes, and the dashboard of node-3 open in a browser. */
 abstract class DashboardFixture extends FaultClusterFixture {
-    static final int DASHBOARD_NODE_INDEX = 2;
+    static final int DASHBOARD_NODE = 2;
 
     /** Has the characters of Base64 that are special in a URL. */
     static final String READ_ONLY_TOKEN = "read+only/token+of+this+test==";
@@ -54,7 +54,7 @@ abstract class DashboardFixture extends FaultClusterFixture {
         page.callMethod("goto", "about:blank");
         page.callMethod(
                 "goto",
-                getAdminUrl(DASHBOARD_NODE_INDEX) + "/#token="
+                getAdminUrl(DASHBOARD_NODE) + "/#token="
                         + cluster.getDescriptor().adminToken());
         page.waitForText("#health", "healthy");
     }

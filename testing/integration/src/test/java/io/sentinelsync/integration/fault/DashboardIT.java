@@ -39,7 +39,7 @@ class DashboardIT extends DashboardFixture {
 
     @Test
     void marksFiguresAsStaleWhenItsNodeFreezesOrDies() {
-        NodeId nodeId = listNodes().get(DASHBOARD_NODE_INDEX);
+        NodeId nodeId = listNodes().get(DASHBOARD_NODE);
         try {
             cluster.pauseNode(nodeId);
             checkStalePage();
@@ -207,7 +207,7 @@ class DashboardIT extends DashboardFixture {
     @Test
     void signsInByLinkWithReadOnlyTokenAndShowsTimesInUtc() {
         page.callMethod("click", "#sign-out");
-        page.callMethod("goto", getAdminUrl(DASHBOARD_NODE_INDEX) + "/#token=" + READ_ONLY_TOKEN);
+        page.callMethod("goto", getAdminUrl(DASHBOARD_NODE) + "/#token=" + READ_ONLY_TOKEN);
 
         page.waitForText("#nodes", "node-1");
         page.waitForText("#origin", "UTC");
@@ -232,7 +232,7 @@ class DashboardIT extends DashboardFixture {
     }
 
     private List<JsonNode> readLoadHistory(Instant end) {
-        return createAdminClient(DASHBOARD_NODE_INDEX)
+        return createAdminClient(DASHBOARD_NODE)
                 .sendRequest("GET", "/admin/load", null)
                 .valueStream()
                 .filter(sample -> !Instant.parse(sample.path("time").asText()).isAfter(end))

@@ -14,7 +14,7 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.source.MongoServer;
 import java.io.IOException;
@@ -75,7 +75,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
     @AfterEach
     @Override
     void endFaults() throws IOException {
-        tablet.close();
+        syncClient.close();
     }
 
     @AfterAll
@@ -254,8 +254,8 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         runStreamCommand("resume");
 
         waitForStream(stream -> stream.path("reasonCode").asText().equals("SOURCE_EMPTY")
-                || Iterables.getLast(tablet.getCheckpoints()).rows().isEmpty());
-        assertThat(Iterables.getLast(tablet.getCheckpoints()).rows()).isEqualTo(initial.rows());
+                || Iterables.getLast(syncClient.getCheckpoints()).rows().isEmpty());
+        assertThat(Iterables.getLast(syncClient.getCheckpoints()).rows()).isEqualTo(initial.rows());
         checkRowsKept(initial, "SOURCE_EMPTY");
         runOnCluster("cluster confirm-resnapshot --database " + database.getName());
         assertThat(confirmEdit().rows()).hasSize(1);
@@ -265,10 +265,10 @@ class DatabaseIdentityIT extends FaultClusterFixture {
     private JsonNode checkRowsKept(Checkpoint expected, String expectedCode) throws IOException {
         JsonNode stream =
                 waitForStream(status -> status.path("reasonCode").asText().equals(expectedCode));
-        try (RecordingTablet newTablet = connectTablet()) {
-            assertThat(newTablet.waitForCheckpoint(expected.id()).rows()).isEqualTo(expected.rows());
+        try (RecordingClient newClient = connectClient()) {
+            assertThat(newClient.waitForCheckpoint(expected.id()).rows()).isEqualTo(expected.rows());
         }
-        assertThat(Iterables.getLast(tablet.getCheckpoints()).rows()).isEqualTo(expected.rows());
+        assertThat(Iterables.getLast(syncClient.getCheckpoints()).rows()).isEqualTo(expected.rows());
         return stream;
     }
 

@@ -75,15 +75,15 @@ class DiskBudgetIT extends FaultClusterFixture {
     @Test
     @Order(1)
     void stallsBeforeAllDisksAreFullAndStartsOnFullDisks() throws IOException {
-        RecordingTablet.Checkpoint confirmed = confirmEdit();
+        RecordingClient.Checkpoint confirmed = confirmEdit();
         fillAllDisks(40 * MIB);
         for (int index = 0; index < 160; index++) {
             writeLargeNote("growing-" + index);
         }
         waitForStream(DiskBudgetIT::isStalledByDisks);
         assertThat(listStoppedNodes()).isEmpty();
-        try (RecordingTablet newTablet = connectTablet()) {
-            assertThat(newTablet.waitForCheckpoint(0).rows()).isEqualTo(confirmed.rows());
+        try (RecordingClient newClient = connectClient()) {
+            assertThat(newClient.waitForCheckpoint(0).rows()).isEqualTo(confirmed.rows());
         }
 
         listNodes().forEach(cluster::killNode);
@@ -149,7 +149,7 @@ class DiskBudgetIT extends FaultClusterFixture {
         }
     }
 
-    /** Writes 256 KiB for a user who has no tablet. */
+    /** Writes 256 KiB for a user who has no client. */
     private void writeLargeNote(String id) {
         var content = new byte[192 << 10];
         random.nextBytes(content);

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.localcluster.JsonAdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,8 +40,8 @@ class DiskFaultIT extends FaultClusterFixture {
 
         var leader = new NodeId(status.at("/streams/0/leader").asText());
         cluster.killNode(leader);
-        try (RecordingTablet newTablet = connectTablet()) {
-            newTablet.waitForCheckpoint(0);
+        try (RecordingClient newClient = connectClient()) {
+            newClient.waitForCheckpoint(0);
             confirmEdit();
         }
         startNodes(List.of(leader));

@@ -40,7 +40,8 @@ class FanOutIT extends FaultClusterFixture {
                 """, Map.of("migrate", true));
         cluster.waitUntilServing(TIMEOUT);
         await().atMost(TIMEOUT)
-                .until(() -> Iterables.getLast(tablet.getCheckpoints()).rows().containsValue(firstContent));
+                .until(() ->
+                        Iterables.getLast(syncClient.getCheckpoints()).rows().containsValue(firstContent));
 
         List<String> readers = IntStream.range(0, READER_COUNT)
                 .mapToObj(index -> index == 0 ? USER_ID : "user-" + index)
@@ -50,10 +51,10 @@ class FanOutIT extends FaultClusterFixture {
             lastContent = writeBulletin(readers);
         }
         long answer = requestAnswer(RULE_SET, USER_ID).join();
-        try (RecordingTablet newTablet = connectTablet()) {
-            assertThat(newTablet.waitForCheckpoint(answer).rows()).containsEntry("bulletins/1", lastContent);
+        try (RecordingClient newClient = connectClient()) {
+            assertThat(newClient.waitForCheckpoint(answer).rows()).containsEntry("bulletins/1", lastContent);
         }
-        assertThat(tablet.waitForCheckpoint(answer).rows()).containsEntry("bulletins/1", lastContent);
+        assertThat(syncClient.waitForCheckpoint(answer).rows()).containsEntry("bulletins/1", lastContent);
 
         // A node that stops flushes its storage, so its files hold every version that it has applied.
         NodeId nodeId = listNodes().get(0);

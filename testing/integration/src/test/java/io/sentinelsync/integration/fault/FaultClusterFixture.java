@@ -17,7 +17,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.localcluster.Descriptors;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
@@ -51,7 +51,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs one cluster on a simulated source for all tests of a class, and gives each test a current tablet. */
+/** Runs one cluster on a simulated source for all tests of a class, and gives each test a current client. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class FaultClusterFixture {
@@ -74,7 +74,7 @@ abstract class FaultClusterFixture {
     SimulatorControl simulator;
     MongoDatabase database;
     MongoCollection<Document> notes;
-    RecordingTablet tablet;
+    RecordingClient syncClient;
 
     /** The indexes of the nodes to which requests go in turn. */
     volatile List<Integer> requestNodeIndexes;
@@ -105,8 +105,8 @@ abstract class FaultClusterFixture {
     }
 
     @BeforeEach
-    void connectCurrentTablet() {
-        tablet = connectTablet();
+    void connectCurrentClient() {
+        syncClient = connectClient();
         confirmEdit();
         initialResnapshotCount =
                 waitForState("streaming").required("resnapshotCount").asLong();
@@ -116,7 +116,7 @@ abstract class FaultClusterFixture {
     void endFaults() throws IOException {
         simulator.clearFaults();
         simulator.setBehavior(SourceBehavior.createDefault());
-        tablet.close();
+        syncClient.close();
     }
 
     @AfterAll
@@ -129,8 +129,8 @@ abstract class FaultClusterFixture {
         return new LocalClusterSettings(directory).setNodeCount(nodeCount).setSourceNodes(1, 1);
     }
 
-    RecordingTablet connectTablet() {
-        return new RecordingTablet(httpClient, () -> createRequest(RULE_SET, USER_ID, "sync/stream"));
+    RecordingClient connectClient() {
+        return new RecordingClient(httpClient, () -> createRequest(RULE_SET, USER_ID, "sync/stream"));
     }
 
     /** Repeats the write while the source is failing over. */
@@ -146,7 +146,7 @@ abstract class FaultClusterFixture {
     /** Sends one checkpoint request. Consecutive requests go to different nodes. */
     CompletableFuture<HttpResponse<String>> requestCheckpoint(String ruleSet, String userId) {
         return httpClient.sendAsync(
-                createRequest(ruleSet, userId, "write-checkpoint2.json?client_id=tablet-1")
+                createRequest(ruleSet, userId, "write-checkpoint2.json?client_id=client-1")
                         .build(),
                 HttpResponse.BodyHandlers.ofString());
     }
@@ -163,12 +163,12 @@ abstract class FaultClusterFixture {
         return checkAnswer(requestAnswer(RULE_SET, USER_ID).join());
     }
 
-    /** Requires that the tablet's first checkpoint at or above {@code answer} equals the source (P3), and returns it. */
+    /** Requires that the client's first checkpoint at or above {@code answer} equals the source (P3), and returns it. */
     Checkpoint checkAnswer(long answer) {
         Map<String, String> expectedRows = new TreeMap<>();
         notes.find(Filters.eq("owner", USER_ID))
                 .forEach(note -> expectedRows.put("notes/" + note.get("_id"), note.getString("content")));
-        Checkpoint checkpoint = tablet.waitForCheckpoint(answer);
+        Checkpoint checkpoint = syncClient.waitForCheckpoint(answer);
         assertThat(checkpoint.rows()).as("rows at answer=%d", answer).isEqualTo(expectedRows);
         return checkpoint;
     }

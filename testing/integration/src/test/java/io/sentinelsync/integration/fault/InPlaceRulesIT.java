@@ -16,8 +16,8 @@ import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.CommandResult;
 import io.sentinelsync.integration.NodeMetrics;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
-import io.sentinelsync.integration.sdk.SdkTablet;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
+import io.sentinelsync.integration.sdk.SdkClient;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.localcluster.TokenIssuer;
 import io.sentinelsync.simulator.Fault;
@@ -98,8 +98,8 @@ class InPlaceRulesIT extends FaultClusterFixture {
 
     @Test
     void scansOnlyTheSmallTableAndSendsOnlyTheRowsThatDiffer() throws IOException {
-        try (SdkTablet online = startSdkTablet();
-                SdkTablet offline = startSdkTablet()) {
+        try (SdkClient online = startSdkClient();
+                SdkClient offline = startSdkClient()) {
             offline.disconnect();
             List<String> noteOperations = listNoteOperations(online);
             long scannedBytes = countScannedBytes();
@@ -150,7 +150,7 @@ class InPlaceRulesIT extends FaultClusterFixture {
     @Test
     void holdsMisspelledRulesBeforeTheStreamSeesThem() throws IOException {
         deployInPlace(formatRules(NOTES, SITES, PARTS), Map.of());
-        try (SdkTablet sdk = startSdkTablet()) {
+        try (SdkClient sdk = startSdkClient()) {
             String lastSnapshotReason =
                     waitForState("streaming").path("lastSnapshotReason").asText();
             Map.of(
@@ -208,9 +208,9 @@ class InPlaceRulesIT extends FaultClusterFixture {
                     listNodes().forEach(cluster::killNode);
                     startNodes(listNodes());
                 });
-        try (SdkTablet sdk = startSdkTablet()) {
+        try (SdkClient sdk = startSdkClient()) {
             int operationCount = confirmNote().operationCount();
-            int checkpointCount = tablet.getCheckpoints().size();
+            int checkpointCount = syncClient.getCheckpoints().size();
             var isLoaded = new AtomicBoolean(true);
             var editCount = new AtomicInteger();
             ExecutorService threads = Executors.newFixedThreadPool(2);
@@ -248,7 +248,7 @@ class InPlaceRulesIT extends FaultClusterFixture {
             load.join();
 
             Checkpoint last = confirmNote();
-            List<Checkpoint> checkpoints = tablet.getCheckpoints();
+            List<Checkpoint> checkpoints = syncClient.getCheckpoints();
             assertThat(checkpoints.subList(checkpointCount, checkpoints.size()).stream()
                             .map(InPlaceRulesIT::findRulesNumber)
                             .toList())
@@ -304,16 +304,16 @@ class InPlaceRulesIT extends FaultClusterFixture {
         String content = UUID.randomUUID().toString();
         writeNote("edited", content);
         Checkpoint checkpoint =
-                tablet.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join());
+                syncClient.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join());
         assertThat(checkpoint.rows()).containsEntry("notes/edited", content);
         return checkpoint;
     }
 
     /** Runs {@code command} while checkpoint requests are sent, none of which may be refused. */
-    private void checkChange(SdkTablet sdk, String command, int expectedOperationCount, String expectedSummary)
+    private void checkChange(SdkClient sdk, String command, int expectedOperationCount, String expectedSummary)
             throws IOException {
-        int operationCount = tablet.waitForCheckpoint(
-                        requestAnswer(RULE_SET, USER_ID).join())
+        int operationCount = syncClient
+                .waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join())
                 .operationCount();
         int version = waitForState("streaming").path("version").asInt() + 1;
         var isChanging = new AtomicBoolean(true);
@@ -335,7 +335,9 @@ class InPlaceRulesIT extends FaultClusterFixture {
             isChanging.set(false);
         }
         System.out.printf("version=%d, longestConfirmationMillis=%d%n", version, longestWaitMillis.join());
-        assertThat(tablet.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join())
+        assertThat(syncClient
+                                .waitForCheckpoint(
+                                        requestAnswer(RULE_SET, USER_ID).join())
                                 .operationCount()
                         - operationCount)
                 .as("operations for `%s`", command)
@@ -375,7 +377,7 @@ class InPlaceRulesIT extends FaultClusterFixture {
     }
 
     /** A row that was downloaded again would have another operation ID or bucket. */
-    private static List<String> listNoteOperations(SdkTablet sdk) {
+    private static List<String> listNoteOperations(SdkClient sdk) {
         List<String> operations =
                 sdk.queryValues("SELECT bucket || ' ' || op_id FROM ps_oplog WHERE row_type = 'notes' ORDER BY op_id");
         assertThat(operations).hasSizeGreaterThan(NOTE_COUNT / 400);
@@ -387,13 +389,13 @@ class InPlaceRulesIT extends FaultClusterFixture {
                 .sum();
     }
 
-    private SdkTablet startSdkTablet() throws IOException {
-        return SdkTablet.start(
-                Files.createTempDirectory(directory, "tablet"),
+    private SdkClient startSdkClient() throws IOException {
+        return SdkClient.start(
+                Files.createTempDirectory(directory, "client"),
                 getSyncUrl(1),
                 new TokenIssuer(cluster.getDescriptor().signingKey()).issueToken(USER_ID),
                 "",
-                SdkTablet.Options.HTTP);
+                SdkClient.Options.HTTP);
     }
 
     private String getSyncUrl(int nodeIndex) {

@@ -8,7 +8,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.simulator.SourceBehavior;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -97,8 +97,8 @@ class IngestIT extends FaultClusterFixture {
     @Test
     void confirmsEditsWhileEachReaderIsPausedInTurn() throws IOException {
         requestNodeIndexes = List.of(2);
-        tablet.close();
-        tablet = connectTablet();
+        syncClient.close();
+        syncClient = connectClient();
         for (NodeId reader : listNodes().subList(0, 2)) {
             cluster.pauseNode(reader);
             try {

@@ -8,7 +8,7 @@ import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.bench.fault.DiskFaults;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.simulator.Fault;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,11 +52,11 @@ class LostSuffixIT extends FaultClusterFixture {
         startWithoutBumps();
         waitForStream(stream -> stream.hasNonNull("leader"));
 
-        try (RecordingTablet emptyTablet = connectTablet()) {
-            await().atMost(TIMEOUT).until(() -> !emptyTablet.getCheckpoints().isEmpty() || isRefusedForLackOfHead());
+        try (RecordingClient emptyClient = connectClient()) {
+            await().atMost(TIMEOUT).until(() -> !emptyClient.getCheckpoints().isEmpty() || isRefusedForLackOfHead());
             simulator.clearFaults();
 
-            Checkpoint first = emptyTablet.waitForCheckpoint(0);
+            Checkpoint first = emptyClient.waitForCheckpoint(0);
             assertThat(first.id()).isGreaterThanOrEqualTo(confirmed.id());
             assertThat(first.rows()).isEqualTo(confirmed.rows());
         }
@@ -68,16 +68,16 @@ class LostSuffixIT extends FaultClusterFixture {
         simulator.injectFault(new Fault.RestoreBackup(true));
         startNodes(listNodes().subList(0, 2));
         requestNodeIndexes = List.of(0, 1);
-        tablet = connectTablet();
+        syncClient = connectClient();
 
         // A restored source can refuse the stream's position, which the third node's spool may still hold.
-        JsonNode stream = waitForStream(status -> !tablet.getCheckpoints().isEmpty()
+        JsonNode stream = waitForStream(status -> !syncClient.getCheckpoints().isEmpty()
                 || status.path("reasonCode").asText().equals("SPOOL_AWAITED"));
-        if (tablet.getCheckpoints().isEmpty()) {
+        if (syncClient.getCheckpoints().isEmpty()) {
             sendStreamCommand(stream.required("id").asText(), "resnapshot");
         }
 
-        assertThat(tablet.waitForCheckpoint(0).id()).isGreaterThan(confirmed.id());
+        assertThat(syncClient.waitForCheckpoint(0).id()).isGreaterThan(confirmed.id());
         confirmEdit();
     }
 
@@ -106,8 +106,8 @@ class LostSuffixIT extends FaultClusterFixture {
         assertThat(answer)
                 .as("answer for a client that holds the discarded checkpoint")
                 .isGreaterThan(confirmed.id());
-        tablet = connectTablet();
-        assertThat(tablet.waitForCheckpoint(0).id()).isGreaterThan(confirmed.id());
+        syncClient = connectClient();
+        assertThat(syncClient.waitForCheckpoint(0).id()).isGreaterThan(confirmed.id());
         checkAnswer(answer);
 
         sendStreamCommand(oldStreamId, "resume");
@@ -135,7 +135,7 @@ class LostSuffixIT extends FaultClusterFixture {
             requestAnswer(RULE_SET, "user-" + index).join();
         }
         Checkpoint confirmed = confirmEdit();
-        tablet.close();
+        syncClient.close();
         nodes.subList(1, 3).forEach(cluster::killNode);
         Directories.deleteIfExists(dataDirectory);
         DiskFaults.copyDirectory(backup.resolve("node"), dataDirectory);

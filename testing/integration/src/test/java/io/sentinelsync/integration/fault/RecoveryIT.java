@@ -8,7 +8,7 @@ import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.bench.fault.DiskFaults;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.simulator.Fault;
 import java.io.IOException;
@@ -58,12 +58,12 @@ class RecoveryIT extends FaultClusterFixture {
         waitForStream(stream -> countResnapshots(stream) > 0);
 
         cluster.killNode(listNodes().get(GATEWAY_INDEX));
-        int checkpointCount = tablet.getCheckpoints().size();
+        int checkpointCount = syncClient.getCheckpoints().size();
         startNodes(List.of(members.get(0), listNodes().get(GATEWAY_INDEX)));
-        await().atMost(TIMEOUT).until(() -> tablet.getCheckpoints().size() > checkpointCount);
-        assertThat(tablet.getCheckpoints().get(checkpointCount).rows()).isEqualTo(initial.rows());
-        try (RecordingTablet emptyTablet = connectTablet()) {
-            assertThat(emptyTablet.waitForCheckpoint(initial.id()).rows()).isEqualTo(initial.rows());
+        await().atMost(TIMEOUT).until(() -> syncClient.getCheckpoints().size() > checkpointCount);
+        assertThat(syncClient.getCheckpoints().get(checkpointCount).rows()).isEqualTo(initial.rows());
+        try (RecordingClient emptyClient = connectClient()) {
+            assertThat(emptyClient.waitForCheckpoint(initial.id()).rows()).isEqualTo(initial.rows());
         }
         assertThat(requestCheckpoint(RULE_SET, USER_ID).join().body()).contains("SNAPSHOT_IN_PROGRESS");
         simulator.clearFaults();
@@ -87,7 +87,7 @@ class RecoveryIT extends FaultClusterFixture {
                 requestAnswer(RULE_SET, "user-" + count).join();
             }
         }
-        // The restore loses this change in place, which the gateway has compiled. It changes no row, so the tablet's
+        // The restore loses this change in place, which the gateway has compiled. It changes no row, so the client's
         // history stays valid.
         cluster.getAdmin().deployRules(RULE_SET, RULES.replace("  notes:", "  renamed:"), Map.of());
         waitForStream(stream -> stream.path("version").asInt() == 2);
@@ -99,7 +99,7 @@ class RecoveryIT extends FaultClusterFixture {
         }
         startNodes(members);
         assertThat(confirmEdit().id()).isGreaterThan(last.id());
-        assertThat(tablet.getCheckpoints().stream().map(Checkpoint::id).toList())
+        assertThat(syncClient.getCheckpoints().stream().map(Checkpoint::id).toList())
                 .isSorted();
     }
 }

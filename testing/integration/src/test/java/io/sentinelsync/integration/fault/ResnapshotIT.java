@@ -9,7 +9,7 @@ import com.mongodb.MongoNamespace;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.RenameCollectionOptions;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.simulator.Fault;
 import io.sentinelsync.simulator.SourceBehavior;
@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each cause of a re-snapshot, as tablets and operators see it (P5). */
+/** Each cause of a re-snapshot, as clients and operators see it (P5). */
 class ResnapshotIT extends FaultClusterFixture {
     private static final int UNCHANGED_NOTE_COUNT = 20;
 
@@ -143,7 +143,7 @@ class ResnapshotIT extends FaultClusterFixture {
         cluster.killNode(leader);
         waitForScanProgress();
         listNodes().forEach(cluster::killNode);
-        assertThat(Iterables.getLast(tablet.getCheckpoints()).rows()).isEqualTo(initial.rows());
+        assertThat(Iterables.getLast(syncClient.getCheckpoints()).rows()).isEqualTo(initial.rows());
         simulator.setBehavior(SourceBehavior.createDefault());
         startNodes(listNodes());
 
@@ -166,18 +166,18 @@ class ResnapshotIT extends FaultClusterFixture {
         await().atMost(TIMEOUT).until(() -> countEvents(expectedCode) > initialEventCount);
         writeNote("written during the snapshot", "content");
         assertThat(requestCheckpoint(RULE_SET, USER_ID).join().body()).contains("SNAPSHOT_IN_PROGRESS");
-        try (RecordingTablet newTablet = connectTablet()) {
-            Checkpoint first = newTablet.waitForCheckpoint(0);
+        try (RecordingClient newClient = connectClient()) {
+            Checkpoint first = newClient.waitForCheckpoint(0);
             assertThat(first.id()).isGreaterThanOrEqualTo(initial.id());
             assertThat(first.rows()).isEqualTo(initial.rows());
-            assertThat(Iterables.getLast(tablet.getCheckpoints()).rows()).isEqualTo(initial.rows());
+            assertThat(Iterables.getLast(syncClient.getCheckpoints()).rows()).isEqualTo(initial.rows());
 
             simulator.clearFaults();
             long answer = requestAnswer(RULE_SET, USER_ID).join();
             Checkpoint last = checkAnswer(answer);
             checkDifferences(initial, last);
-            checkDifferences(first, newTablet.waitForCheckpoint(answer));
-            assertThat(tablet.getCheckpoints())
+            checkDifferences(first, newClient.waitForCheckpoint(answer));
+            assertThat(syncClient.getCheckpoints())
                     .filteredOn(checkpoint -> checkpoint.id() >= initial.id() && checkpoint.id() <= last.id())
                     .extracting(Checkpoint::rows)
                     .hasSameElementsAs(List.of(initial.rows(), last.rows()));

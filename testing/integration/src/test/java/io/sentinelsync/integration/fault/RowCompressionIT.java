@@ -64,7 +64,7 @@ class RowCompressionIT extends FaultClusterFixture {
         waitForStream(stream -> countResnapshots(stream) == 1);
         waitForState("streaming");
         assertThat(confirmEdit().operationCount() - operationCount).isEqualTo(1);
-        checkNewTablet();
+        checkNewClient();
     }
 
     @Test
@@ -90,7 +90,7 @@ class RowCompressionIT extends FaultClusterFixture {
                                                 .count()
                                         == 3);
         requestNodeIndexes = List.of(2);
-        checkNewTablet();
+        checkNewClient();
 
         JsonNode report =
                 Json.MAPPER.readTree(CommandResult.runCommand("verify --json --directory " + clusterDirectory));
@@ -103,7 +103,7 @@ class RowCompressionIT extends FaultClusterFixture {
     @Order(3)
     void servesRowsOfFirstSnapshotAfterRestartOfAllNodes() throws IOException {
         String firstStreamId = waitForState("streaming").required("id").asText();
-        tablet.close();
+        syncClient.close();
         cluster.getAdmin().deleteRuleSet(RULE_SET);
         cluster.deployAndWait(RULES);
         String streamId = waitForState("streaming").required("id").asText();
@@ -112,7 +112,7 @@ class RowCompressionIT extends FaultClusterFixture {
 
         listNodes().forEach(cluster::killNode);
         startNodes(listNodes());
-        checkNewTablet();
+        checkNewClient();
     }
 
     /** Replaces some notes once the stream has a dictionary, so that their earlier versions are compacted. */
@@ -123,10 +123,10 @@ class RowCompressionIT extends FaultClusterFixture {
         confirmEdit();
     }
 
-    private void checkNewTablet() throws IOException {
-        try (RecordingTablet newTablet = connectTablet()) {
-            tablet.close();
-            tablet = newTablet;
+    private void checkNewClient() throws IOException {
+        try (RecordingClient newClient = connectClient()) {
+            syncClient.close();
+            syncClient = newClient;
             assertThat(confirmEdit().rows()).hasSizeGreaterThanOrEqualTo(NOTE_COUNT);
         }
     }

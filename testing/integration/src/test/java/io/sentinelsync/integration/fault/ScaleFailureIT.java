@@ -147,7 +147,7 @@ class ScaleFailureIT extends FaultClusterFixture {
                 .asText();
     }
 
-    /** Returns the answers. The tablet confirms edits throughout. */
+    /** Returns the answers. The client confirms edits throughout. */
     private Map<RequestKey, Long> sendRequestsOfDistinctUsers(List<String> ruleSets) {
         Map<RequestKey, CompletableFuture<Long>> answers = new HashMap<>();
         CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {

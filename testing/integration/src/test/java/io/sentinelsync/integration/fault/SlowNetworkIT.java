@@ -54,8 +54,8 @@ class SlowNetworkIT extends FaultClusterFixture {
                 .filter(index -> !listNodes().get(index).equals(leader))
                 .boxed()
                 .toList();
-        tablet.close();
-        tablet = connectTablet();
+        syncClient.close();
+        syncClient = connectClient();
 
         cluster.pauseNode(leader);
         try {

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.simulator.Fault;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -155,6 +155,6 @@ class SourceBehaviorIT extends FaultClusterFixture {
 
     private void checkAnswers(Map<String, CompletableFuture<Long>> answers) {
         answers.forEach((id, answer) ->
-                assertThat(tablet.waitForCheckpoint(answer.join()).rows()).containsKey("notes/" + id));
+                assertThat(syncClient.waitForCheckpoint(answer.join()).rows()).containsKey("notes/" + id));
     }
 }

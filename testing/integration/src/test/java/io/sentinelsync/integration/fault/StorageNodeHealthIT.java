@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Has storage only on node-3, so that reads can fail while the cluster keeps its quorums. */
 class StorageNodeHealthIT extends FaultClusterFixture {
-    private static final int STORAGE_NODE_INDEX = 2;
+    private static final int STORAGE_NODE = 2;
 
     /** A read fails after 5 s, and the condition needs one failure a second. */
     private static final int CLIENT_COUNT = 30;
@@ -30,7 +30,7 @@ class StorageNodeHealthIT extends FaultClusterFixture {
         Map<String, Path> files = new CertificateAuthority(directory.resolve("tls"))
                 .issueCertificate("expiring", List.of("127.0.0.1"), Duration.ofDays(1));
         return super.createSettings(directory).addConfigEditor((index, config) -> {
-            if (index == STORAGE_NODE_INDEX) {
+            if (index == STORAGE_NODE) {
                 config.withObject("/gateway/tls")
                         .put("certificate", files.get("certificate").toString())
                         .put("key", files.get("key").toString());
@@ -50,14 +50,14 @@ class StorageNodeHealthIT extends FaultClusterFixture {
 
     @Test
     void reportsFailingReadsUntilStorageReturns() throws IOException {
-        NodeId storageNode = listNodes().get(STORAGE_NODE_INDEX);
+        NodeId storageNode = listNodes().get(STORAGE_NODE);
         cluster.killNode(storageNode);
         try (Closer clients = Closer.create()) {
             HttpClient httpClient = HttpClient.newHttpClient();
             for (int index = 0; index < CLIENT_COUNT; index++) {
                 String userId = "user-" + index;
                 clients.register(
-                        new RecordingTablet(httpClient, () -> createRequest(RULE_SET, userId, "sync/stream"))::close);
+                        new RecordingClient(httpClient, () -> createRequest(RULE_SET, userId, "sync/stream"))::close);
             }
             cluster.getAdmin().waitForStatus(TIMEOUT, status -> hasCondition(status, "STORAGE_READS_FAILING"));
 

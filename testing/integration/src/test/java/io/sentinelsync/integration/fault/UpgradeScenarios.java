@@ -15,7 +15,7 @@ import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.NodeReleases;
 import io.sentinelsync.integration.NodeReleases.Release;
-import io.sentinelsync.integration.fault.RecordingTablet.Checkpoint;
+import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -168,7 +168,7 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
         waitForStream(stream -> stream.path("version").asInt() == 2);
         restartNodes(listNodes());
         Checkpoint checkpoint =
-                tablet.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join());
+                syncClient.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join());
         assertThat(checkpoint.rows()).containsEntry("sites/site", "depot").hasSizeGreaterThan(NOTE_COUNT);
         assertThat(checkpoint.operationCount() - initialOperationCount).isLessThan(20);
     }
@@ -201,7 +201,7 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
 
     private Checkpoint confirmEditOnEveryNode() {
         cluster.waitUntilServing(TIMEOUT);
-        // This row is compressed from feature level 3 on. An earlier release would send those bytes to the tablet.
+        // This row is compressed from feature level 3 on. An earlier release would send those bytes to the client.
         writeNote("compressible", UUID.randomUUID().toString().repeat(20));
         return listNodes().stream().map(node -> confirmEdit()).toList().get(2);
     }

@@ -41,17 +41,17 @@ public final class FieldOpsExample implements AutoCloseable {
         }
     }
 
-    /** Starts an empty tablet for the rule set {@code default} and returns after its first checkpoint. */
-    public SdkTablet connectTablet(String userId, int nodeIndex, SdkTablet.Options options) throws IOException {
-        Path tabletDirectory = Files.createTempDirectory(directory, "tablet-" + userId);
-        return SdkTablet.start(tabletDirectory, getSyncUrl(nodeIndex), issueToken(userId), backendUrl, options);
+    /** Starts an empty client for the rule set {@code default} and returns after its first checkpoint. */
+    public SdkClient connectClient(String userId, int nodeIndex, SdkClient.Options options) throws IOException {
+        Path clientDirectory = Files.createTempDirectory(directory, "client-" + userId);
+        return SdkClient.start(clientDirectory, getSyncUrl(nodeIndex), issueToken(userId), backendUrl, options);
     }
 
-    /** Edits a work order on {@code tablet} and requires that its confirmation keeps the edit. */
-    public static void confirmNotesEdit(SdkTablet tablet, String notes) {
-        tablet.executeSql("UPDATE work_orders SET notes = ? WHERE id = 'wo-1'", notes);
-        tablet.waitForCheckpoint();
-        assertThat(tablet.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
+    /** Edits a work order on {@code syncClient} and requires that its confirmation keeps the edit. */
+    public static void confirmNotesEdit(SdkClient syncClient, String notes) {
+        syncClient.executeSql("UPDATE work_orders SET notes = ? WHERE id = 'wo-1'", notes);
+        syncClient.waitForCheckpoint();
+        assertThat(syncClient.queryValues("SELECT notes FROM work_orders WHERE id = 'wo-1'"))
                 .containsExactly(notes);
     }
 

@@ -65,9 +65,9 @@ abstract class FieldOpsScenarios {
     @ParameterizedTest
     @CsvSource({"http,legacy", "http,requests", "web-socket,legacy", "web-socket,requests"})
     void syncsEditsReassignmentDeleteAndReconnect(String connectionMethod, String checkpointMode) throws IOException {
-        var options = new SdkTablet.Options(connectionMethod, checkpointMode);
-        try (SdkTablet ana = example.connectTablet("ana", 0, options);
-                SdkTablet ben = example.connectTablet("ben", 1, options)) {
+        var options = new SdkClient.Options(connectionMethod, checkpointMode);
+        try (SdkClient ana = example.connectClient("ana", 0, options);
+                SdkClient ben = example.connectClient("ben", 1, options)) {
             ana.waitForValues(WORK_ORDERS, "wo-1=open", "wo-2=open");
             ana.waitForValues("SELECT id FROM sites", "site-1");
             ben.waitForValues(WORK_ORDERS, "wo-3=open");
@@ -107,7 +107,7 @@ abstract class FieldOpsScenarios {
 
     @Test
     void revertsRejectedEditAlthoughSourceDidNotChange() throws IOException {
-        try (SdkTablet ana = example.connectTablet("ana", 0, SdkTablet.Options.HTTP)) {
+        try (SdkClient ana = example.connectClient("ana", 0, SdkClient.Options.HTTP)) {
             confirmEdit(ana, "UPDATE parts SET stock_count = 0", "wo-1=open", "wo-2=open");
 
             assertThat(ana.queryValues("SELECT stock_count FROM parts ORDER BY id"))
@@ -118,7 +118,7 @@ abstract class FieldOpsScenarios {
     @Test
     void replacesSitesWhenTechnicianChangesCrew() throws IOException {
         ClusterDescriptor descriptor = cluster.getDescriptor();
-        try (SdkTablet ana = example.connectTablet("ana", 0, SdkTablet.Options.HTTP);
+        try (SdkClient ana = example.connectClient("ana", 0, SdkClient.Options.HTTP);
                 MongoClient client = MongoClients.create(descriptor.sourceUri())) {
             ana.waitForValues("SELECT id FROM sites", "site-1");
 
@@ -133,34 +133,34 @@ abstract class FieldOpsScenarios {
     }
 
     @Test
-    void interactiveTabletConfirmsEdit(@TempDir Path directory) throws IOException {
-        try (var tablet = new NodeScript(
-                directory.resolve("tablet.log"),
+    void interactiveClientConfirmsEdit(@TempDir Path directory) throws IOException {
+        try (var syncClient = new NodeScript(
+                directory.resolve("client.log"),
                 Map.of("TOKEN", example.issueToken("ana")),
                 "src/tablet.ts",
                 "--file=" + directory.resolve("ana.db"),
                 "--sync-url=" + example.getSyncUrl(0),
                 "--backend-url=" + example.getBackendUrl())) {
-            assertThat(tablet.readLineContaining("wo-1")).contains("Replace pump seal");
+            assertThat(syncClient.readLineContaining("wo-1")).contains("Replace pump seal");
 
-            tablet.writeLine("note wo-1 seal ordered");
+            syncClient.writeLine("note wo-1 seal ordered");
 
-            assertThat(tablet.readLineContaining("Confirmed")).contains("note wo-1 seal ordered");
+            assertThat(syncClient.readLineContaining("Confirmed")).contains("note wo-1 seal ordered");
         }
     }
 
     /** Checks the work orders without waiting for them, so an early confirmation fails. */
-    private static void confirmEdit(SdkTablet tablet, String sql, String... expectedWorkOrders) {
-        tablet.executeSql(sql);
-        tablet.waitForCheckpoint();
-        assertThat(tablet.queryValues(WORK_ORDERS)).containsExactly(expectedWorkOrders);
+    private static void confirmEdit(SdkClient syncClient, String sql, String... expectedWorkOrders) {
+        syncClient.executeSql(sql);
+        syncClient.waitForCheckpoint();
+        assertThat(syncClient.queryValues(WORK_ORDERS)).containsExactly(expectedWorkOrders);
     }
 
     /** Records every value of the notes of wo-1, from edits and checkpoints, so even a brief revert is seen. */
-    private static void recordNotesHistory(SdkTablet tablet) {
-        tablet.executeSql("CREATE TABLE notes_history (notes INTEGER)");
+    private static void recordNotesHistory(SdkClient syncClient) {
+        syncClient.executeSql("CREATE TABLE notes_history (notes INTEGER)");
         for (String event : List.of("INSERT", "UPDATE")) {
-            tablet.executeSql("""
+            syncClient.executeSql("""
                     CREATE TRIGGER record_%s AFTER %s ON ps_data__work_orders WHEN NEW.id = 'wo-1'
                     BEGIN INSERT INTO notes_history VALUES (CAST(NEW.data ->> 'notes' AS INTEGER)); END
                     """.formatted(event, event));

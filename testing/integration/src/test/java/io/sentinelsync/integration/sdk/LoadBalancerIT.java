@@ -76,14 +76,14 @@ class LoadBalancerIT {
     @ParameterizedTest
     @CsvSource({"http,legacy", "web-socket,requests"})
     void confirmsEditWhileItsNodeIsPaused(String connectionMethod, String checkpointMode) throws IOException {
-        try (SdkTablet tablet =
-                startTablet(new SdkTablet.Options(connectionMethod, checkpointMode, RETRY_DELAY_MILLIS, 0))) {
+        try (SdkClient syncClient =
+                startClient(new SdkClient.Options(connectionMethod, checkpointMode, RETRY_DELAY_MILLIS, 0))) {
             NodeId node = findConnectedNode();
             cluster.pauseNode(node);
             try {
-                logDelay("pause", connectionMethod, confirmEdit(tablet));
+                logDelay("pause", connectionMethod, confirmEdit(syncClient));
 
-                assertThat(tablet.getWarnings())
+                assertThat(syncClient.getWarnings())
                         .isNotEmpty()
                         .noneMatch(warning -> warning.contains("No data received"));
             } finally {
@@ -95,12 +95,12 @@ class LoadBalancerIT {
     @ParameterizedTest
     @CsvSource({"http,requests", "web-socket,legacy"})
     void confirmsEditAfterItsNodeHasCrashed(String connectionMethod, String checkpointMode) throws IOException {
-        try (SdkTablet tablet =
-                startTablet(new SdkTablet.Options(connectionMethod, checkpointMode, RETRY_DELAY_MILLIS, 0))) {
+        try (SdkClient syncClient =
+                startClient(new SdkClient.Options(connectionMethod, checkpointMode, RETRY_DELAY_MILLIS, 0))) {
             NodeId node = findConnectedNode();
             cluster.killNode(node);
 
-            logDelay("crash", connectionMethod, confirmEdit(tablet));
+            logDelay("crash", connectionMethod, confirmEdit(syncClient));
 
             restartNode(node);
         }
@@ -110,21 +110,21 @@ class LoadBalancerIT {
     @CsvSource({"http,legacy,2500", "web-socket,requests,0"})
     void leavesStoppingNodeWithoutRetryDelay(String connectionMethod, String checkpointMode, int tokenFetchMillis)
             throws IOException {
-        try (SdkTablet tablet =
-                startTablet(new SdkTablet.Options(connectionMethod, checkpointMode, ENDLESS_RETRY_DELAY_MILLIS, 0))) {
-            tablet.setTokenFetchDelay(tokenFetchMillis);
+        try (SdkClient syncClient =
+                startClient(new SdkClient.Options(connectionMethod, checkpointMode, ENDLESS_RETRY_DELAY_MILLIS, 0))) {
+            syncClient.setTokenFetchDelay(tokenFetchMillis);
             NodeId node = findConnectedNode();
 
             CompletableFuture<Void> stop = CompletableFuture.runAsync(() -> cluster.stopNode(node));
             long maxMillis = 0;
             while (!stop.isDone()) {
-                maxMillis = Math.max(maxMillis, confirmEdit(tablet));
+                maxMillis = Math.max(maxMillis, confirmEdit(syncClient));
             }
             stop.join();
 
-            logDelay("stop", connectionMethod, Math.max(maxMillis, confirmEdit(tablet)));
-            assertThat(tablet.getWarnings()).isEmpty();
-            assertThat(tablet.getUploadErrors()).isSubsetOf(SdkTablet.UPLOAD_RACE_ERROR);
+            logDelay("stop", connectionMethod, Math.max(maxMillis, confirmEdit(syncClient)));
+            assertThat(syncClient.getWarnings()).isEmpty();
+            assertThat(syncClient.getUploadErrors()).isSubsetOf(SdkClient.UPLOAD_RACE_ERROR);
             restartNode(node);
         }
     }
@@ -132,17 +132,17 @@ class LoadBalancerIT {
     /** When an SDK release no longer fails here, remove the driver's exception and the paragraph in docs/clients.md. */
     @Test
     void confirmsEditWhoseUploadEndsDuringReconnect() throws IOException {
-        try (SdkTablet tablet =
-                startTablet(new SdkTablet.Options("web-socket", "requests", ENDLESS_RETRY_DELAY_MILLIS, 0))) {
+        try (SdkClient syncClient =
+                startClient(new SdkClient.Options("web-socket", "requests", ENDLESS_RETRY_DELAY_MILLIS, 0))) {
             NodeId node = findConnectedNode();
-            tablet.executeSqlWithUploadRace("UPDATE work_orders SET notes = 'edited'");
+            syncClient.executeSqlWithUploadRace("UPDATE work_orders SET notes = 'edited'");
 
             cluster.stopNode(node);
-            tablet.waitForCheckpoint();
+            syncClient.waitForCheckpoint();
 
-            assertThat(tablet.getUploadErrors()).containsExactly(SdkTablet.UPLOAD_RACE_ERROR);
-            assertThat(tablet.getWarnings()).isEmpty();
-            assertThat(tablet.queryValues("SELECT notes FROM work_orders")).containsExactly("edited");
+            assertThat(syncClient.getUploadErrors()).containsExactly(SdkClient.UPLOAD_RACE_ERROR);
+            assertThat(syncClient.getWarnings()).isEmpty();
+            assertThat(syncClient.queryValues("SELECT notes FROM work_orders")).containsExactly("edited");
             restartNode(node);
         }
     }
@@ -172,26 +172,26 @@ class LoadBalancerIT {
                         assertThat(response).succeedsWithin(NodeScript.TIMEOUT).returns(200, HttpResponse::statusCode));
     }
 
-    private SdkTablet startTablet(SdkTablet.Options options) throws IOException {
+    private SdkClient startClient(SdkClient.Options options) throws IOException {
         cluster.waitUntilServing(Duration.ofMinutes(2));
-        SdkTablet tablet = SdkTablet.start(
-                Files.createTempDirectory(directory, "tablet"),
+        SdkClient syncClient = SdkClient.start(
+                Files.createTempDirectory(directory, "client"),
                 loadBalancer.getUrl().toString(),
                 example.issueToken(userId),
                 example.getBackendUrl(),
                 options);
-        tablet.executeSql("INSERT INTO work_orders (id) VALUES (?)", userId);
-        tablet.waitForCheckpoint();
-        return tablet;
+        syncClient.executeSql("INSERT INTO work_orders (id) VALUES (?)", userId);
+        syncClient.waitForCheckpoint();
+        return syncClient;
     }
 
     /** Returns the milliseconds from the edit to its confirmation. */
-    private static long confirmEdit(SdkTablet tablet) {
+    private static long confirmEdit(SdkClient syncClient) {
         long startNanos = System.nanoTime();
         String notes = Long.toString(startNanos);
-        tablet.executeSql("UPDATE work_orders SET notes = ?", notes);
-        tablet.waitForCheckpoint();
-        assertThat(tablet.queryValues("SELECT notes FROM work_orders")).containsExactly(notes);
+        syncClient.executeSql("UPDATE work_orders SET notes = ?", notes);
+        syncClient.waitForCheckpoint();
+        assertThat(syncClient.queryValues("SELECT notes FROM work_orders")).containsExactly(notes);
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 

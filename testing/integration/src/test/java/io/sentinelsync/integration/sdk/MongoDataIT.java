@@ -93,19 +93,19 @@ class MongoDataIT {
         MongoCollection<BsonDocument> streamed = server.createCollection(DATABASE, "types_streamed");
         scanned.insertMany(documents);
 
-        try (SdkTablet tablet = deployAndConnect("types", "SELECT *, row_index AS id FROM \"types_%\"")) {
+        try (SdkClient syncClient = deployAndConnect("types", "SELECT *, row_index AS id FROM \"types_%\"")) {
             streamed.insertMany(documents);
-            tablet.waitForValues(ROW_COUNT, String.valueOf(2 * documents.size()));
+            syncClient.waitForValues(ROW_COUNT, String.valueOf(2 * documents.size()));
             String rows = "SELECT id || data FROM ps_untyped WHERE type = ? ORDER BY id";
-            assertThat(tablet.queryValues(rows, "types_streamed"))
+            assertThat(syncClient.queryValues(rows, "types_streamed"))
                     .hasSize(documents.size())
-                    .isEqualTo(tablet.queryValues(rows, "types_scanned"))
+                    .isEqualTo(syncClient.queryValues(rows, "types_scanned"))
                     .anyMatch(row -> row.contains("\"value\":9007199254740993"));
 
             // A delete removes a scanned row only if the stream and the scan derived the same key.
             scanned.deleteMany(new BsonDocument());
             streamed.deleteMany(new BsonDocument());
-            tablet.waitForValues(ROW_COUNT, "0");
+            syncClient.waitForValues(ROW_COUNT, "0");
         }
         assertThat(getResnapshotCount("types")).isZero();
     }
@@ -115,12 +115,12 @@ class MongoDataIT {
         int changeCount = 500_000;
         int ownerCount = 100;
         MongoCollection<BsonDocument> readings = server.createCollection(DATABASE, "readings");
-        try (SdkTablet tablet =
+        try (SdkClient syncClient =
                 deployAndConnect("readings", "SELECT _id AS id, text FROM readings WHERE owner = auth.user_id()")) {
             CompletableFuture<Void> commit = CompletableFuture.runAsync(() -> {
                 try (ClientSession session = server.getClient().startSession()) {
                     session.startTransaction();
-                    // The tablet's rows are spread over the whole transaction.
+                    // The client's rows are spread over the whole transaction.
                     readings.insertMany(
                             session,
                             IntStream.range(0, changeCount)
@@ -139,7 +139,7 @@ class MongoDataIT {
                         commit.getNow(null);
                     })
                     .until(() -> {
-                        observedCounts.addAll(tablet.queryValues(ROW_COUNT));
+                        observedCounts.addAll(syncClient.queryValues(ROW_COUNT));
                         return observedCounts.contains(wholeCount);
                     });
 
@@ -155,17 +155,17 @@ class MongoDataIT {
         manuals.insertOne(BsonDocument.parse("{_id: 'manual'}").append("text", new BsonString("a".repeat(textLength))));
         String summary = "SELECT substr(data ->> 'text', -1) || length(data ->> 'text') FROM ps_untyped";
 
-        try (SdkTablet tablet = deployAndConnect("manuals", "SELECT _id AS id, text FROM manuals");
-                SdkTablet socketTablet = connectTablet("manuals", new SdkTablet.Options("web-socket", "legacy"))) {
-            assertThat(tablet.queryValues(summary)).containsExactly("a" + textLength);
-            assertThat(socketTablet.queryValues(summary)).containsExactly("a" + textLength);
+        try (SdkClient syncClient = deployAndConnect("manuals", "SELECT _id AS id, text FROM manuals");
+                SdkClient socketClient = connectClient("manuals", new SdkClient.Options("web-socket", "legacy"))) {
+            assertThat(syncClient.queryValues(summary)).containsExactly("a" + textLength);
+            assertThat(socketClient.queryValues(summary)).containsExactly("a" + textLength);
 
             manuals.updateOne(
                     new BsonDocument(),
                     new BsonDocument("$set", new BsonDocument("text", new BsonString("b".repeat(textLength)))));
 
-            tablet.waitForValues(summary, "b" + textLength);
-            socketTablet.waitForValues(summary, "b" + textLength);
+            syncClient.waitForValues(summary, "b" + textLength);
+            socketClient.waitForValues(summary, "b" + textLength);
         }
     }
 
@@ -180,14 +180,14 @@ class MongoDataIT {
         server.enablePostImages(DATABASE, "existing");
         server.runAdminCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
 
-        try (SdkTablet tablet = connectTablet("existing", SdkTablet.Options.HTTP)) {
-            assertThat(tablet.queryValues(ROW_COUNT)).containsExactly("1");
+        try (SdkClient syncClient = connectClient("existing", SdkClient.Options.HTTP)) {
+            assertThat(syncClient.queryValues(ROW_COUNT)).containsExactly("1");
         }
     }
 
     @Test
     void createsNoCollectionAndScansOneWhoseUpdateLackedPostImage() throws IOException {
-        try (SdkTablet tablet = deployAndConnect("later", "SELECT _id AS id, version FROM later");
+        try (SdkClient syncClient = deployAndConnect("later", "SELECT _id AS id, version FROM later");
                 ClientSession session = server.getClient().startSession()) {
             assertThat(server.getClient().getDatabase(DATABASE).listCollectionNames())
                     .doesNotContain("later");
@@ -197,8 +197,9 @@ class MongoDataIT {
                 return later.updateOne(session, new BsonDocument(), BsonDocument.parse("{$inc: {version: 1}}"));
             });
 
-            await().atMost(TIMEOUT).until(() -> !tablet.queryValues(ROW_COUNT).contains("0"));
-            assertThat(tablet.queryValues("SELECT data ->> 'version' FROM ps_untyped"))
+            await().atMost(TIMEOUT)
+                    .until(() -> !syncClient.queryValues(ROW_COUNT).contains("0"));
+            assertThat(syncClient.queryValues("SELECT data ->> 'version' FROM ps_untyped"))
                     .containsExactly("2");
         }
         assertThat(getResnapshotCount("later")).isEqualTo(1);
@@ -223,9 +224,9 @@ class MongoDataIT {
         }
     }
 
-    private SdkTablet deployAndConnect(String ruleSet, String query) throws IOException {
+    private SdkClient deployAndConnect(String ruleSet, String query) throws IOException {
         deployQuery(ruleSet, query);
-        return connectTablet(ruleSet, SdkTablet.Options.HTTP);
+        return connectClient(ruleSet, SdkClient.Options.HTTP);
     }
 
     private void deployQuery(String ruleSet, String query) {
@@ -236,12 +237,12 @@ class MongoDataIT {
                                 .formatted(query));
     }
 
-    private SdkTablet connectTablet(String ruleSet, SdkTablet.Options options) throws IOException {
+    private SdkClient connectClient(String ruleSet, SdkClient.Options options) throws IOException {
         ClusterDescriptor descriptor = cluster.getDescriptor();
         String token = new TokenIssuer(descriptor.signingKey())
                 .issueToken("user-0", ruleSet, Map.of(), TokenIssuer.DEFAULT_LIFETIME);
-        return SdkTablet.start(
-                Files.createTempDirectory(directory, "tablet-" + ruleSet),
+        return SdkClient.start(
+                Files.createTempDirectory(directory, "client-" + ruleSet),
                 descriptor.nodes().get(0).syncUrl() + "/rule-sets/" + ruleSet,
                 token,
                 "",

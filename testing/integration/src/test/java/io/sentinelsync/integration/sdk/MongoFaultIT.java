@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Sentinel damage, drops and a crash on real MongoDB, as one connected tablet experiences them. */
+/** Sentinel damage, drops and a crash on real MongoDB, as one connected client experiences them. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class MongoFaultIT {
     private static final String DATABASE = "app";
@@ -32,7 +32,7 @@ class MongoFaultIT {
     private MongoServer server;
     private LocalCluster cluster;
     private FieldOpsExample example;
-    private SdkTablet tablet;
+    private SdkClient syncClient;
     private long initialResnapshotCount;
 
     @BeforeAll
@@ -46,7 +46,7 @@ class MongoFaultIT {
         example = new FieldOpsExample(cluster, clusterDirectory);
         example.seedSource();
         cluster.deployAndWait(FieldOpsExample.readRules());
-        tablet = example.connectTablet("ana", 0, SdkTablet.Options.HTTP);
+        syncClient = example.connectClient("ana", 0, SdkClient.Options.HTTP);
     }
 
     @BeforeEach
@@ -59,7 +59,7 @@ class MongoFaultIT {
         Optional.ofNullable(example).ifPresent(FieldOpsExample::close);
         Optional.ofNullable(cluster).ifPresent(LocalCluster::close);
         Optional.ofNullable(server).ifPresent(MongoServer::close);
-        Optional.ofNullable(tablet).ifPresent(SdkTablet::close);
+        Optional.ofNullable(syncClient).ifPresent(SdkClient::close);
     }
 
     @ParameterizedTest
@@ -90,14 +90,14 @@ class MongoFaultIT {
                 .waitForStatus(
                         Duration.ofMinutes(2),
                         status -> status.at("/streams/0/reasonCode").asText().equals("SOURCE_EMPTY"));
-        tablet.waitForValues(PART_COUNT, "2");
+        syncClient.waitForValues(PART_COUNT, "2");
 
         cluster.getAdmin().sendRequest("POST", "/admin/source/confirm-resnapshot", Map.of("database", DATABASE));
-        tablet.waitForValues(PART_COUNT, "0");
+        syncClient.waitForValues(PART_COUNT, "0");
 
         example.seedSource();
 
-        tablet.waitForValues(PART_COUNT, "2");
+        syncClient.waitForValues(PART_COUNT, "2");
         confirmEdit();
         assertThat(readStreamField("resnapshotCount")).isGreaterThan(initialResnapshotCount);
     }
@@ -111,7 +111,7 @@ class MongoFaultIT {
     }
 
     private void confirmEdit() {
-        FieldOpsExample.confirmNotesEdit(tablet, UUID.randomUUID().toString());
+        FieldOpsExample.confirmNotesEdit(syncClient, UUID.randomUUID().toString());
     }
 
     private long readStreamField(String name) {

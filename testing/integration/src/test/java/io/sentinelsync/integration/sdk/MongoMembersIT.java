@@ -35,12 +35,12 @@ class MongoMembersIT {
             List<MongoServer> secondaries = List.of(first, second);
             example.seedSource();
             cluster.deployAndWait(FieldOpsExample.readRules());
-            try (SdkTablet tablet = example.connectTablet("ana", 0, SdkTablet.Options.HTTP)) {
+            try (SdkClient syncClient = example.connectClient("ana", 0, SdkClient.Options.HTTP)) {
                 waitForReaderOnEach(secondaries);
 
                 for (MongoServer secondary : secondaries) {
                     secondary.setReplicationPaused(true);
-                    confirmEdits(tablet, secondary.getAddress());
+                    confirmEdits(syncClient, secondary.getAddress());
                     await().atMost(TIMEOUT)
                             .untilAsserted(() -> assertThat(
                                             cluster.getAdmin().getStatus().path("conditions"))
@@ -53,7 +53,7 @@ class MongoMembersIT {
 
                 secondaries.forEach(secondary -> secondary.setReplicationPaused(false));
                 waitForReaderOnEach(secondaries);
-                confirmEdits(tablet, "resumed");
+                confirmEdits(syncClient, "resumed");
             }
             assertThat(cluster.getAdmin()
                             .getActiveStream("default")
@@ -63,9 +63,9 @@ class MongoMembersIT {
         }
     }
 
-    private static void confirmEdits(SdkTablet tablet, String label) {
+    private static void confirmEdits(SdkClient syncClient, String label) {
         for (int index = 0; index < 3; index++) {
-            FieldOpsExample.confirmNotesEdit(tablet, label + " " + index);
+            FieldOpsExample.confirmNotesEdit(syncClient, label + " " + index);
         }
     }
 

@@ -55,9 +55,9 @@ class SdkTransportIT {
             throws IOException {
         String userId = UUID.randomUUID().toString();
         String notes = "\"quoted\" \\ \n é 🔧 ".repeat(6_000);
-        var options = new SdkTablet.Options("http", checkpointMode);
+        var options = new SdkClient.Options("http", checkpointMode);
         try (var proxy = new NegotiationProxy(example.getSyncUrl(0), mediaType, compression);
-                SdkTablet editor = connectThroughProxy(proxy, userId, options)) {
+                SdkClient editor = connectThroughProxy(proxy, userId, options)) {
             for (int index = 0; index < 10; index++) {
                 editor.executeSql(
                         "INSERT INTO work_orders (id, notes) VALUES (uuid(), ?)", index % 2 == 0 ? notes : "short");
@@ -68,13 +68,13 @@ class SdkTransportIT {
                     .hasSize(10)
                     .containsOnly(userId);
 
-            try (SdkTablet downloader = connectThroughProxy(proxy, userId, options)) {
+            try (SdkClient downloader = connectThroughProxy(proxy, userId, options)) {
                 assertThat(downloader.queryValues("SELECT count(*) FROM work_orders WHERE notes = ?", notes))
                         .containsExactly("5");
                 assertThat(downloader.getWarnings()).isEmpty();
             }
             assertThat(proxy.getStreamFormats())
-                    .as("one stream per tablet, with no reconnect")
+                    .as("one stream per client, with no reconnect")
                     .hasSize(2)
                     .containsOnly(mediaType + " " + compression);
         }
@@ -105,10 +105,10 @@ class SdkTransportIT {
         }
     }
 
-    private static SdkTablet connectThroughProxy(NegotiationProxy proxy, String userId, SdkTablet.Options options)
+    private static SdkClient connectThroughProxy(NegotiationProxy proxy, String userId, SdkClient.Options options)
             throws IOException {
-        return SdkTablet.start(
-                Files.createTempDirectory(directory, "tablet"),
+        return SdkClient.start(
+                Files.createTempDirectory(directory, "client"),
                 proxy.getUrl(),
                 example.issueToken(userId),
                 example.getBackendUrl(),

@@ -229,13 +229,13 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
                 .ignoreException(CompletionException.class)
                 .until(
                         () -> {
-                            if (metadata.getSnapshot().list(StreamRecord.TABLE).isEmpty()) {
-                                metadata.update((snapshot, changes) -> changes.put(
+                            if (metadata.getView().list(StreamRecord.TABLE).isEmpty()) {
+                                metadata.update((metadataView, changes) -> changes.put(
                                                 StreamRecord.TABLE.getKey(STREAM_ID),
                                                 new StreamRecord(STREAM_ID, "default", 1, "", false)))
                                         .join();
                             }
-                            return metadata.getSnapshot()
+                            return metadata.getView()
                                     .get(StreamPlacement.TABLE.getKey(STREAM_ID))
                                     .filter(placement -> placement.hasMember(
                                             cluster.getClient().nodeId()));

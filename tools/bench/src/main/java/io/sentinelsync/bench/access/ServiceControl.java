@@ -6,7 +6,7 @@ import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.RuleGenerator;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
@@ -71,11 +71,11 @@ public final class ServiceControl {
                 .valueStream()
                 .sorted(Comparator.comparingInt(stream -> stream.path("version").asInt()))
                 .collect(Collectors.groupingBy(stream -> stream.path("ruleSet").asText()));
-        List<StreamView> views = fleet.getViews().stream()
+        List<StreamContent> views = fleet.getViews().stream()
                 .filter(view -> view.getSpec().startAtSeconds().isEmpty())
                 .sorted(Comparator.comparingInt(this::countPredecessors))
                 .toList();
-        for (StreamView view : views) {
+        for (StreamContent view : views) {
             List<JsonNode> versions = existing.getOrDefault(view.getRuleSet(), List.of());
             if (countPredecessors(view) < versions.size()) {
                 deployments.put(
@@ -88,7 +88,7 @@ public final class ServiceControl {
         }
     }
 
-    private int countPredecessors(StreamView view) {
+    private int countPredecessors(StreamContent view) {
         return view.getName().equals(view.getRuleSet())
                 ? 0
                 : 1 + countPredecessors(fleet.getView(view.getSpec().replaces()));
@@ -97,7 +97,7 @@ public final class ServiceControl {
     /** Deploys a stream, which serves no tablet yet if it replaces another, and returns its ID. */
     public String deployStream(int stream) throws InterruptedException {
         long startMicros = EpochClock.getMicros();
-        StreamView view = fleet.getView(stream);
+        StreamContent view = fleet.getView(stream);
         if (countPredecessors(view) > 1) {
             // A rule set runs two versions at most, so the previous migration ends first.
             stopStreams(
@@ -184,7 +184,7 @@ public final class ServiceControl {
     }
 
     public void startCutover(Action.Cutover cutover, double overSeconds) throws InterruptedException {
-        StreamView destination = fleet.getView(cutover.toStream());
+        StreamContent destination = fleet.getView(cutover.toStream());
         boolean isRollback = destination.getSpec().replaces() != cutover.fromStream();
         double candidatePercent = isRollback ? 100 - cutover.percent() : cutover.percent();
         retryCommand(() -> admin.controlMigration(
@@ -194,13 +194,13 @@ public final class ServiceControl {
 
     /** Removes {@code streams}: ends a migration in favor of the other version, or deletes a rule set that has none. */
     public void stopStreams(List<Integer> streams) throws InterruptedException {
-        Map<String, StreamView> stoppedByRuleSet = new LinkedHashMap<>();
+        Map<String, StreamContent> stoppedByRuleSet = new LinkedHashMap<>();
         for (int stream : streams) {
             if (deployments.remove(stream) != null) {
                 stoppedByRuleSet.put(fleet.getView(stream).getRuleSet(), fleet.getView(stream));
             }
         }
-        for (StreamView stopped : stoppedByRuleSet.values()) {
+        for (StreamContent stopped : stoppedByRuleSet.values()) {
             String ruleSet = stopped.getRuleSet();
             Optional<String> migrationAction = deployments.keySet().stream()
                     .map(fleet::getView)

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sentinelsync.bench.check.Observation.BucketDelta;
 import io.sentinelsync.bench.fleet.Documents;
 import io.sentinelsync.bench.fleet.Keys;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.workload.Invariant;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -32,7 +32,7 @@ final class BucketMatcher {
     }
 
     private final OwnerHistory history;
-    private final StreamView view;
+    private final StreamContent view;
     private final int startPosition;
     private final BucketDelta delta;
     private final Long2ObjectMap<Comparison> comparisons;
@@ -44,7 +44,7 @@ final class BucketMatcher {
     private long lastCommitIndex;
 
     /** The tablet's bucket is the history up to {@code startPosition}, followed by {@code delta}. */
-    BucketMatcher(OwnerHistory history, StreamView view, int startPosition, BucketDelta delta) {
+    BucketMatcher(OwnerHistory history, StreamContent view, int startPosition, BucketDelta delta) {
         this.history = history;
         this.view = view;
         this.startPosition = startPosition;
@@ -59,7 +59,7 @@ final class BucketMatcher {
         skipInvisibleChanges();
     }
 
-    static BucketMatcher forUnchangedBucket(OwnerHistory history, StreamView view, int position) {
+    static BucketMatcher forUnchangedBucket(OwnerHistory history, StreamContent view, int position) {
         var delta = new BucketDelta(history.getOwnerKey(), false, LongList.of(), IntList.of(), IntList.of());
         return new BucketMatcher(history, view, position, delta);
     }

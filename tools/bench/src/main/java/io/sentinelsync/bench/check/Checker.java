@@ -2,7 +2,7 @@ package io.sentinelsync.bench.check;
 
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Shard;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class Checker {
     private final List<TabletChecker> finallyServedTablets;
     private final BitSet finalStreams;
 
-    public Checker(Fleet fleet, Shard shard, Findings findings) {
+    public Checker(Fleet fleet, Shard shard, CheckListener findings) {
         this.shard = shard;
         this.source = new SourceModel(fleet, shard);
         this.tablets = shard.tablets().stream()
@@ -60,7 +60,7 @@ public final class Checker {
     }
 
     /** Returns the owners whose documents were the slice of {@code tablet} at {@code commitIndex}. */
-    public LongSet getOwnerKeys(int tablet, StreamView view, long commitIndex) {
+    public LongSet getOwnerKeys(int tablet, StreamContent view, long commitIndex) {
         return source.getMembership(tablet).getOwnerKeys(view, commitIndex);
     }
 

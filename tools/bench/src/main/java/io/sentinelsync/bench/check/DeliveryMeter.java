@@ -4,7 +4,7 @@ import io.sentinelsync.bench.check.Observation.CheckpointCompleted;
 import io.sentinelsync.bench.check.Observation.SessionStarted;
 import io.sentinelsync.bench.fleet.Documents;
 import io.sentinelsync.bench.fleet.Keys;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.workload.Metric;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.List;
@@ -18,14 +18,14 @@ final class DeliveryMeter {
     private final int tablet;
     private final SourceModel source;
     private final RequestChecker requests;
-    private final Findings findings;
+    private final CheckListener findings;
     private long sessionStartMicros = OFFLINE;
     private boolean isCatchingUp;
     private boolean hasQueuedWrites;
     private long catchUpCommitIndex;
     private long catchUpCheckpointMicros;
 
-    DeliveryMeter(int tablet, SourceModel source, RequestChecker requests, Findings findings) {
+    DeliveryMeter(int tablet, SourceModel source, RequestChecker requests, CheckListener findings) {
         this.tablet = tablet;
         this.source = source;
         this.requests = requests;
@@ -137,7 +137,7 @@ final class DeliveryMeter {
         }
     }
 
-    private void recordDelivery(StreamView view, OwnerHistory history, int position, double endMicros) {
+    private void recordDelivery(StreamContent view, OwnerHistory history, int position, double endMicros) {
         if (!requests.isOwnWrite(history.getWriteTag(position))) {
             recordLatency(
                     history.getVersion(position) == Documents.ABSENT_VERSION
@@ -150,7 +150,7 @@ final class DeliveryMeter {
         }
     }
 
-    private void recordLatency(Metric metric, StreamView view, int collection, long startMicros, double endMicros) {
+    private void recordLatency(Metric metric, StreamContent view, int collection, long startMicros, double endMicros) {
         if (startMicros >= sessionStartMicros) {
             double latencyMillis = Math.max(0, endMicros - startMicros) / 1e3;
             findings.recordSample(

@@ -1,8 +1,8 @@
 package io.sentinelsync.bench.check;
 
 import io.sentinelsync.bench.fleet.Keys;
-import io.sentinelsync.bench.fleet.StreamView;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.fleet.StreamContent;
+import io.sentinelsync.bench.workload.OwnerScope;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -24,8 +24,8 @@ final class MembershipHistory {
         startPeriod(0);
     }
 
-    void applyCommit(Scope scope, Commit commit) {
-        long documentKey = scope == Scope.CREW ? commit.id() : ~commit.id();
+    void applyCommit(OwnerScope scope, Commit commit) {
+        long documentKey = scope == OwnerScope.CREW ? commit.id() : ~commit.id();
         if (commit.isDeletion()) {
             ownerKeysByDocument.remove(documentKey);
         } else {
@@ -36,18 +36,18 @@ final class MembershipHistory {
 
     private void startPeriod(long commitIndex) {
         LongSet ownerKeys = new LongOpenHashSet(ownerKeysByDocument.values());
-        ownerKeys.add(Keys.createOwnerKey(Scope.OWN, tablet));
-        ownerKeys.add(Keys.createOwnerKey(Scope.GLOBAL, 0));
+        ownerKeys.add(Keys.createOwnerKey(OwnerScope.OWN, tablet));
+        ownerKeys.add(Keys.createOwnerKey(OwnerScope.GLOBAL, 0));
         periods.add(new Period(commitIndex, ownerKeys));
     }
 
     /** Returns the owners whose documents are the tablet's slice in {@code view} at {@code commitIndex}. */
-    LongSet getOwnerKeys(StreamView view, long commitIndex) {
+    LongSet getOwnerKeys(StreamContent view, long commitIndex) {
         return selectOwnerKeys(view, periods.get(findPeriod(commitIndex)));
     }
 
     /** Returns the lowest commit index from {@code minimumIndex} at which the slice's owners are {@code ownerKeys}. */
-    OptionalLong findCommitIndex(StreamView view, LongSet ownerKeys, long minimumIndex) {
+    OptionalLong findCommitIndex(StreamContent view, LongSet ownerKeys, long minimumIndex) {
         for (Period period : periods.subList(findPeriod(minimumIndex), periods.size())) {
             if (selectOwnerKeys(view, period).equals(ownerKeys)) {
                 return OptionalLong.of(Math.max(minimumIndex, period.firstCommitIndex()));
@@ -69,7 +69,7 @@ final class MembershipHistory {
                 .findFirst();
     }
 
-    private static LongSet selectOwnerKeys(StreamView view, Period period) {
+    private static LongSet selectOwnerKeys(StreamContent view, Period period) {
         LongSet ownerKeys = new LongOpenHashSet(period.ownerKeys());
         ownerKeys.removeIf((long ownerKey) -> !view.includesScope(Keys.getScope(ownerKey)));
         return ownerKeys;

@@ -3,7 +3,7 @@ package io.sentinelsync.bench.check;
 import io.sentinelsync.bench.fleet.Documents;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Keys;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -79,7 +79,7 @@ final class OwnerHistory {
         return position < 0 || additions.get(position);
     }
 
-    boolean isVisible(int position, StreamView view) {
+    boolean isVisible(int position, StreamContent view) {
         return view.includesDocument(getDocumentKey(position), region);
     }
 }

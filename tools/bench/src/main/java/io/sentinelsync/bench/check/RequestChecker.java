@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class RequestChecker {
     private final int tablet;
     private final SourceModel source;
-    private final Findings findings;
+    private final CheckListener findings;
     private final List<PendingRequest> pendingRequests = new ArrayList<>();
     private @Nullable Checkpoint lastCheckpoint;
     private long queuedWritesConfirmedMicros;
 
-    RequestChecker(int tablet, SourceModel source, Findings findings) {
+    RequestChecker(int tablet, SourceModel source, CheckListener findings) {
         this.tablet = tablet;
         this.source = source;
         this.findings = findings;

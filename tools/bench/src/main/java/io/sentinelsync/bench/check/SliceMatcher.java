@@ -1,7 +1,7 @@
 package io.sentinelsync.bench.check;
 
 import io.sentinelsync.bench.fleet.Keys;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.workload.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** Finds the lowest commit index at which a tablet's buckets, taken together, equal its slice of the source. */
 final class SliceMatcher {
     private final MembershipHistory membership;
-    private final StreamView view;
+    private final StreamContent view;
     private final List<BucketMatcher> buckets;
     private final LongSet ownerKeys;
     private long commitIndex;
     private @Nullable BucketMatcher mismatchedBucket;
 
-    SliceMatcher(MembershipHistory membership, StreamView view, List<BucketMatcher> buckets) {
+    SliceMatcher(MembershipHistory membership, StreamContent view, List<BucketMatcher> buckets) {
         this.membership = membership;
         this.view = view;
         this.buckets = buckets;

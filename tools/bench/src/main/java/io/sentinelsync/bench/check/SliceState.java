@@ -1,6 +1,6 @@
 package io.sentinelsync.bench.check;
 
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayList;
@@ -12,8 +12,8 @@ import java.util.List;
  * @param commitIndex the lowest commit index at which the tablet's slice had these rows
  * @param positions for each bucket's owner key, the first position of its history that the rows do not include
  */
-record SliceState(StreamView view, long commitIndex, Long2IntMap positions) {
-    static SliceState createAt(SourceModel source, int tablet, StreamView view, long commitIndex) {
+record SliceState(StreamContent view, long commitIndex, Long2IntMap positions) {
+    static SliceState createAt(SourceModel source, int tablet, StreamContent view, long commitIndex) {
         Long2IntMap positions = new Long2IntArrayMap();
         for (long ownerKey : source.getMembership(tablet).getOwnerKeys(view, commitIndex)) {
             positions.put(ownerKey, source.getHistory(ownerKey).findPositionAfter(commitIndex));

@@ -6,7 +6,7 @@ import io.sentinelsync.bench.fleet.Keys;
 import io.sentinelsync.bench.fleet.Memberships;
 import io.sentinelsync.bench.fleet.Shard;
 import io.sentinelsync.bench.fleet.WriteTags;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -62,7 +62,7 @@ final class SourceModel {
     }
 
     private void applyDocumentCommit(int collection, Commit commit, long nowMicros) {
-        Scope scope = fleet.getCollection(collection).scope();
+        OwnerScope scope = fleet.getCollection(collection).scope();
         long documentKey = Keys.createDocumentKey(collection, commit.id());
         int baseOwner = filterOwner(scope, fleet.getBaseOwner(collection, commit.id()));
         int previousOwner = changedOwners.getOrDefault(documentKey, baseOwner);
@@ -85,7 +85,7 @@ final class SourceModel {
         }
     }
 
-    private int filterOwner(Scope scope, int owner) {
+    private int filterOwner(OwnerScope scope, int owner) {
         return owner >= 0 && isReadableOwner.test(Keys.createOwnerKey(scope, owner)) ? owner : NO_OWNER;
     }
 

@@ -11,7 +11,7 @@ import io.sentinelsync.bench.check.Observation.SessionStarted;
 import io.sentinelsync.bench.check.Observation.ViolationFound;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Keys;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.workload.Invariant;
 import io.sentinelsync.bench.workload.Metric;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class TabletChecker {
     private final int tablet;
     private final Fleet fleet;
     private final SourceModel source;
-    private final Findings findings;
+    private final CheckListener findings;
     private final RequestChecker requests;
     private final DeliveryMeter deliveries;
     private @Nullable SliceState state;
@@ -38,7 +38,7 @@ final class TabletChecker {
     private long checkpointMicros;
     private boolean hasUnknownState;
 
-    TabletChecker(int tablet, Fleet fleet, SourceModel source, Findings findings) {
+    TabletChecker(int tablet, Fleet fleet, SourceModel source, CheckListener findings) {
         this.tablet = tablet;
         this.fleet = fleet;
         this.source = source;
@@ -100,7 +100,7 @@ final class TabletChecker {
         if (checkpoint.checkpointId() < checkpointId) {
             throw new ViolationException(Invariant.MONOTONIC_CHECKPOINTS, "The checkpoint ID decreased.");
         }
-        StreamView view = fleet.getView(checkpoint.stream());
+        StreamContent view = fleet.getView(checkpoint.stream());
         if (!view.getRuleSet()
                 .equals(fleet.getView(fleet.getInitialStream(tablet)).getRuleSet())) {
             throw new ViolationException(Invariant.SLICE_ISOLATION, "The stream belongs to another rule set.");
@@ -122,7 +122,7 @@ final class TabletChecker {
         deliveries.measureCatchUp(matched, checkpointMicros);
     }
 
-    private void checkNoRegression(CheckpointCompleted checkpoint, StreamView view, long minimumIndex)
+    private void checkNoRegression(CheckpointCompleted checkpoint, StreamContent view, long minimumIndex)
             throws ViolationException {
         var matcher = new SliceMatcher(source.getMembership(tablet), view, createBucketMatchers(checkpoint, view));
         Optional<SliceState> olderState = matcher.findState(0);
@@ -135,7 +135,7 @@ final class TabletChecker {
         }
     }
 
-    private List<BucketMatcher> createBucketMatchers(CheckpointCompleted checkpoint, StreamView view)
+    private List<BucketMatcher> createBucketMatchers(CheckpointCompleted checkpoint, StreamContent view)
             throws ViolationException {
         List<BucketMatcher> buckets = new ArrayList<>(checkpoint.buckets().size());
         for (BucketDelta delta : checkpoint.buckets()) {

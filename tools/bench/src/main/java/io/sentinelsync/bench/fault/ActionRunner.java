@@ -6,7 +6,7 @@ import io.sentinelsync.bench.BenchListener;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.fault.ActionOutcome.Status;
 import io.sentinelsync.bench.fleet.Fleet;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.ActionKind;
 import io.sentinelsync.bench.workload.Workload;
@@ -69,7 +69,7 @@ public final class ActionRunner implements AutoCloseable {
 
     public void scheduleActions(long originMicros) {
         Workload workload = fleet.getWorkload();
-        for (StreamView view : fleet.getViews()) {
+        for (StreamContent view : fleet.getViews()) {
             view.getSpec()
                     .startAtSeconds()
                     .ifPresent(
@@ -106,7 +106,7 @@ public final class ActionRunner implements AutoCloseable {
                 TimeUnit.MICROSECONDS);
     }
 
-    private void deployStream(StreamView view, double second) {
+    private void deployStream(StreamContent view, double second) {
         listener.onActionStarted("deploy", List.of(view.getName()), second);
         recordOutcome(
                 "deploy",

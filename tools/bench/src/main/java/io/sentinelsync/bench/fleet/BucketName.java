@@ -1,6 +1,6 @@
 package io.sentinelsync.bench.fleet;
 
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -16,7 +16,7 @@ public record BucketName(String prefix, int stream, long ownerKey) {
     private static final Pattern PATTERN =
             Pattern.compile("(.*?s(\\d{1,3})_(own|crew|region|global)[^\\[]*)\\[(\\d{0,9})]");
 
-    static String formatSyncStreamName(int stream, Scope scope) {
+    static String formatSyncStreamName(int stream, OwnerScope scope) {
         return "s" + stream + "_" + scope.getFormatName();
     }
 
@@ -25,7 +25,7 @@ public record BucketName(String prefix, int stream, long ownerKey) {
         if (!matcher.matches()) {
             return Optional.empty();
         }
-        Scope scope = Scope.valueOf(matcher.group(3).toUpperCase(Locale.ROOT));
+        OwnerScope scope = OwnerScope.valueOf(matcher.group(3).toUpperCase(Locale.ROOT));
         int owner = matcher.group(4).isEmpty() ? 0 : Integer.parseInt(matcher.group(4));
         return Optional.of(new BucketName(
                 matcher.group(1), Integer.parseInt(matcher.group(2)), Keys.createOwnerKey(scope, owner)));
@@ -33,6 +33,6 @@ public record BucketName(String prefix, int stream, long ownerKey) {
 
     @Override
     public String toString() {
-        return prefix + (Keys.getScope(ownerKey) == Scope.GLOBAL ? "[]" : "[" + Keys.getOwner(ownerKey) + "]");
+        return prefix + (Keys.getScope(ownerKey) == OwnerScope.GLOBAL ? "[]" : "[" + Keys.getOwner(ownerKey) + "]");
     }
 }

@@ -1,7 +1,7 @@
 package io.sentinelsync.bench.fleet;
 
 import io.sentinelsync.bench.workload.Interval;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.Workload.CollectionSpec;
 import io.sentinelsync.simulator.BaseData;
@@ -31,7 +31,7 @@ public final class Documents {
     }
 
     private static SeededCollection describeCollection(CollectionSpec collection, Topology topology) {
-        List<Integer> ownerCounts = collection.scope() == Scope.GLOBAL
+        List<Integer> ownerCounts = collection.scope() == OwnerScope.GLOBAL
                 ? List.of(1)
                 : topology.getRegions(Interval.ALL_REGIONS).stream()
                         .mapToObj(region -> topology.getOwnersInRegions(

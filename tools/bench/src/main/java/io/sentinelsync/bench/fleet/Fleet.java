@@ -3,7 +3,7 @@ package io.sentinelsync.bench.fleet;
 import com.google.common.collect.Iterables;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.ActionKind;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Seeds;
 import io.sentinelsync.bench.workload.Selector;
 import io.sentinelsync.bench.workload.Workload;
@@ -27,7 +27,7 @@ public final class Fleet {
     private final Workload workload;
     private final Topology topology;
     private final Documents documents;
-    private final List<StreamView> views;
+    private final List<StreamContent> views;
     private final Map<String, Integer> collectionIndexes = new HashMap<>();
     private final int[] cohortIndexes;
 
@@ -36,7 +36,7 @@ public final class Fleet {
         this.topology = new Topology(workload.population(), workload.seed());
         this.documents = new Documents(workload, topology);
         this.views = IntStream.range(0, workload.streams().size())
-                .mapToObj(index -> new StreamView(index, workload, topology, documents))
+                .mapToObj(index -> new StreamContent(index, workload, topology, documents))
                 .toList();
         workload.collections()
                 .forEach(collection -> collectionIndexes.put(collection.name(), collectionIndexes.size()));
@@ -58,7 +58,7 @@ public final class Fleet {
         }
         var random = new Random(Seeds.deriveSeed(workload.seed(), "cohorts"));
         for (int region = 0; region < workload.population().regionCount(); region++) {
-            IndexRange tablets = topology.getMembers(Scope.REGION, region);
+            IndexRange tablets = topology.getMembers(OwnerScope.REGION, region);
             IntArrays.shuffle(assignments, tablets.start(), tablets.end(), random);
         }
         return assignments;
@@ -80,11 +80,11 @@ public final class Fleet {
         return documents;
     }
 
-    public List<StreamView> getViews() {
+    public List<StreamContent> getViews() {
         return views;
     }
 
-    public StreamView getView(int stream) {
+    public StreamContent getView(int stream) {
         return views.get(stream);
     }
 
@@ -110,8 +110,8 @@ public final class Fleet {
     }
 
     /** Returns whether {@code selector} matches an owner. A crew or region is in a cohort if any member is. */
-    public boolean isSelected(Selector selector, Scope scope, int owner) {
-        if (scope == Scope.GLOBAL) {
+    public boolean isSelected(Selector selector, OwnerScope scope, int owner) {
+        if (scope == OwnerScope.GLOBAL) {
             return true;
         }
         return (selector.cohorts().isEmpty() || hasMemberIn(topology.getMembers(scope, owner), selector.cohorts()))
@@ -130,7 +130,7 @@ public final class Fleet {
     }
 
     /** Returns the matching owners whose first tablet is in {@code tablets}, in ascending order. */
-    public IntStream selectOwners(Selector selector, Scope scope, IndexRange tablets) {
+    public IntStream selectOwners(Selector selector, OwnerScope scope, IndexRange tablets) {
         return topology.getOwners(scope, tablets).stream().filter(owner -> isSelected(selector, scope, owner));
     }
 
@@ -138,7 +138,7 @@ public final class Fleet {
     public int getInitialStream(int tablet) {
         for (int stream = 0; stream < views.size(); stream++) {
             StreamSpec spec = workload.streams().get(stream);
-            if (spec.replaces() < 0 && isSelected(spec.selector(), Scope.OWN, tablet)) {
+            if (spec.replaces() < 0 && isSelected(spec.selector(), OwnerScope.OWN, tablet)) {
                 return stream;
             }
         }
@@ -168,9 +168,9 @@ public final class Fleet {
     }
 
     /** Returns the crews or the region to which a tablet is subscribed at first, starting with its own. */
-    public IntList getInitialSubscriptions(Scope scope, int tablet) {
+    public IntList getInitialSubscriptions(OwnerScope scope, int tablet) {
         int owner = topology.getOwner(scope, tablet);
-        if (scope != Scope.CREW) {
+        if (scope != OwnerScope.CREW) {
             return IntList.of(owner);
         }
         IndexRange crews = topology.getOwnersInSameRegion(scope, owner);
@@ -183,12 +183,12 @@ public final class Fleet {
     public LongPredicate createReadableOwnerFilter(Shard shard) {
         IndexRange tablets = shard.tablets();
         var regions = new IndexRange(
-                topology.getOwner(Scope.REGION, tablets.start()),
-                topology.getOwner(Scope.REGION, tablets.end() - 1) + 1);
-        IndexRange crews = topology.getOwnersInRegions(Scope.CREW, regions);
+                topology.getOwner(OwnerScope.REGION, tablets.start()),
+                topology.getOwner(OwnerScope.REGION, tablets.end() - 1) + 1);
+        IndexRange crews = topology.getOwnersInRegions(OwnerScope.CREW, regions);
         boolean hasRegionChanges = Stream.concat(workload.preload().stream(), workload.actions().stream())
                 .anyMatch(action -> action.parameters() instanceof Action.MembershipChange change
-                        && change.scope() == Scope.REGION);
+                        && change.scope() == OwnerScope.REGION);
         return ownerKey -> switch (Keys.getScope(ownerKey)) {
             case OWN -> tablets.contains(Keys.getOwner(ownerKey));
             case CREW -> crews.contains(Keys.getOwner(ownerKey));
@@ -206,7 +206,7 @@ public final class Fleet {
     }
 
     /** Returns the number of base documents that one owner has in all collections of {@code scope}. */
-    public int countBaseDocuments(Scope scope) {
+    public int countBaseDocuments(OwnerScope scope) {
         int count = 0;
         for (CollectionSpec collection : workload.collections()) {
             count += collection.scope() == scope ? collection.documentsPerOwner() : 0;

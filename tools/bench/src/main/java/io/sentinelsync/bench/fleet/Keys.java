@@ -1,11 +1,11 @@
 package io.sentinelsync.bench.fleet;
 
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 
 /** Packs the identities of documents and owners into longs, for primitive collections. */
 public final class Keys {
     private static final int COLLECTION_BITS = 8;
-    private static final Scope[] SCOPES = Scope.values();
+    private static final OwnerScope[] SCOPES = OwnerScope.values();
 
     private Keys() {}
 
@@ -22,11 +22,11 @@ public final class Keys {
     }
 
     @SuppressWarnings("EnumOrdinal") // Owner keys are never stored.
-    public static long createOwnerKey(Scope scope, int owner) {
+    public static long createOwnerKey(OwnerScope scope, int owner) {
         return ((long) scope.ordinal() << Integer.SIZE) | owner;
     }
 
-    public static Scope getScope(long ownerKey) {
+    public static OwnerScope getScope(long ownerKey) {
         return SCOPES[(int) (ownerKey >>> Integer.SIZE)];
     }
 

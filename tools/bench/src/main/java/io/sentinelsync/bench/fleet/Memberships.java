@@ -1,6 +1,6 @@
 package io.sentinelsync.bench.fleet;
 
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,7 +9,7 @@ import java.util.Optional;
  * tablet, and its {@code target} is the crew or region.
  */
 public final class Memberships {
-    public static final List<Scope> SCOPES = List.of(Scope.CREW, Scope.REGION);
+    public static final List<OwnerScope> SCOPES = List.of(OwnerScope.CREW, OwnerScope.REGION);
     public static final String TARGET_FIELD = "target";
 
     private static final String CREW_COLLECTION = "bench_crew_members";
@@ -17,11 +17,11 @@ public final class Memberships {
 
     private Memberships() {}
 
-    public static String getCollectionName(Scope scope) {
-        return scope == Scope.CREW ? CREW_COLLECTION : REGION_COLLECTION;
+    public static String getCollectionName(OwnerScope scope) {
+        return scope == OwnerScope.CREW ? CREW_COLLECTION : REGION_COLLECTION;
     }
 
-    public static Optional<Scope> findScope(String collectionName) {
+    public static Optional<OwnerScope> findScope(String collectionName) {
         return SCOPES.stream()
                 .filter(scope -> getCollectionName(scope).equals(collectionName))
                 .findFirst();

@@ -1,6 +1,6 @@
 package io.sentinelsync.bench.fleet;
 
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Workload.CollectionSpec;
 import io.sentinelsync.simulator.DocumentGenerator;
 import io.sentinelsync.simulator.FieldType;
@@ -19,10 +19,10 @@ public final class RuleGenerator {
 
     private RuleGenerator() {}
 
-    public static String generateRules(Fleet fleet, StreamView view) {
+    public static String generateRules(Fleet fleet, StreamContent view) {
         var rules = new StringBuilder("# Stream %s, rules version %d\nconfig:\n  edition: 3\nstreams:\n"
                 .formatted(view.getName(), view.getSpec().rulesVersion()));
-        for (Scope scope : Scope.values()) {
+        for (OwnerScope scope : OwnerScope.values()) {
             if (view.includesScope(scope)) {
                 rules.append("  %s:\n    auto_subscribe: true\n    queries:\n"
                         .formatted(BucketName.formatSyncStreamName(view.getIndex(), scope)));
@@ -34,7 +34,7 @@ public final class RuleGenerator {
         return rules.toString();
     }
 
-    private static String generateQuery(Fleet fleet, StreamView view, int collection) {
+    private static String generateQuery(Fleet fleet, StreamContent view, int collection) {
         CollectionSpec spec = fleet.getCollection(collection);
         List<String> columns = new ArrayList<>(List.of("_id AS id", "\"version\"", "owner", "region"));
         for (String field : view.getFieldNames(collection)) {
@@ -47,10 +47,10 @@ public final class RuleGenerator {
         String isInRegions = "region >= %d AND region < %d"
                 .formatted(view.getRegions().start(), view.getRegions().end());
         List<String> conditions = new ArrayList<>();
-        if (spec.scope() != Scope.GLOBAL) {
+        if (spec.scope() != OwnerScope.GLOBAL) {
             conditions.add(isInRegions);
             conditions.add(
-                    spec.scope() == Scope.OWN
+                    spec.scope() == OwnerScope.OWN
                             ? IS_OWNED_BY_TABLET
                             : "owner IN (SELECT \"%s\" FROM %s WHERE %s AND %s)"
                                     .formatted(

@@ -1,7 +1,7 @@
 package io.sentinelsync.bench.fleet;
 
 import io.sentinelsync.bench.workload.Interval;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Seeds;
 import io.sentinelsync.bench.workload.Workload.Population;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -64,7 +64,7 @@ public final class Topology {
     }
 
     /** Returns the tablets that make up an owner. */
-    public IndexRange getMembers(Scope scope, int owner) {
+    public IndexRange getMembers(OwnerScope scope, int owner) {
         return switch (scope) {
             case OWN, NONE -> new IndexRange(owner, owner + 1);
             case CREW -> new IndexRange(crewStarts[owner], crewStarts[owner + 1]);
@@ -74,31 +74,31 @@ public final class Topology {
     }
 
     /** Returns the owner to which {@code tablet} belongs before any membership change. */
-    public int getOwner(Scope scope, int tablet) {
+    public int getOwner(OwnerScope scope, int tablet) {
         return countOwnersBefore(scope, tablet + 1) - 1;
     }
 
-    public int getRegion(Scope scope, int owner) {
-        return getOwner(Scope.REGION, getMembers(scope, owner).start());
+    public int getRegion(OwnerScope scope, int owner) {
+        return getOwner(OwnerScope.REGION, getMembers(scope, owner).start());
     }
 
     /** Returns the owners whose first tablet is in {@code tablets}. */
-    public IndexRange getOwners(Scope scope, IndexRange tablets) {
+    public IndexRange getOwners(OwnerScope scope, IndexRange tablets) {
         return new IndexRange(countOwnersBefore(scope, tablets.start()), countOwnersBefore(scope, tablets.end()));
     }
 
-    public IndexRange getOwnersInRegions(Scope scope, IndexRange regions) {
-        return scope == Scope.GLOBAL
+    public IndexRange getOwnersInRegions(OwnerScope scope, IndexRange regions) {
+        return scope == OwnerScope.GLOBAL
                 ? new IndexRange(0, 1)
                 : getOwners(scope, new IndexRange(regionStarts[regions.start()], regionStarts[regions.end()]));
     }
 
-    public IndexRange getOwnersInSameRegion(Scope scope, int owner) {
+    public IndexRange getOwnersInSameRegion(OwnerScope scope, int owner) {
         int region = getRegion(scope, owner);
         return getOwnersInRegions(scope, new IndexRange(region, region + 1));
     }
 
-    private int countOwnersBefore(Scope scope, int tablet) {
+    private int countOwnersBefore(OwnerScope scope, int tablet) {
         return switch (scope) {
             case OWN, NONE -> tablet;
             case CREW -> countValuesBelow(crewStarts, tablet);

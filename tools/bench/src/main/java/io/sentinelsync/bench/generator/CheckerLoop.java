@@ -4,9 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.bench.BenchListener;
 import io.sentinelsync.bench.EpochClock;
+import io.sentinelsync.bench.check.CheckListener;
 import io.sentinelsync.bench.check.Checker;
 import io.sentinelsync.bench.check.CommitLog;
-import io.sentinelsync.bench.check.Findings;
 import io.sentinelsync.bench.check.Observation;
 import io.sentinelsync.bench.check.Sample;
 import io.sentinelsync.bench.fleet.Shard;
@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Feeds a {@link Checker} on its own thread: it takes the queued observations, reads the commits, then checks. */
-final class CheckerLoop implements Findings, AutoCloseable {
+final class CheckerLoop implements CheckListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CheckerLoop.class);
     private static final long POLL_INTERVAL_MILLIS = 100;
     /** Other shards finish their writes at about the same time, but not at the same instant. */

@@ -9,7 +9,7 @@ public interface Generator extends AutoCloseable {
     void connectTablets() throws InterruptedException;
 
     /** Runs the warm-up, the measured period that starts at {@code originMicros}, and the drain. */
-    Measurements.Snapshot runLoad(long originMicros) throws InterruptedException;
+    Measurements.Totals runLoad(long originMicros) throws InterruptedException;
 
     /** Holds back the traffic between the tablets and a node. Thread-safe. */
     void blockNode(String nodeId, Action.Direction direction, long untilMicros);

@@ -32,7 +32,7 @@ public final class GeneratorGroup implements AutoCloseable {
         });
     }
 
-    public List<Measurements.Snapshot> runLoad(long originMicros) throws InterruptedException {
+    public List<Measurements.Totals> runLoad(long originMicros) throws InterruptedException {
         return callAll(generator -> () -> generator.runLoad(originMicros));
     }
 

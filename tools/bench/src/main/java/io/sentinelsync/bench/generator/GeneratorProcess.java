@@ -72,9 +72,9 @@ public final class GeneratorProcess implements Generator {
     }
 
     @Override
-    public Measurements.Snapshot runLoad(long originMicros) throws InterruptedException {
+    public Measurements.Totals runLoad(long originMicros) throws InterruptedException {
         sendLine(new Command(originMicros, null, Action.Direction.BOTH));
-        return Json.decode(Bytes.fromUtf8(readReply()), Measurements.Snapshot.class);
+        return Json.decode(Bytes.fromUtf8(readReply()), Measurements.Totals.class);
     }
 
     @Override

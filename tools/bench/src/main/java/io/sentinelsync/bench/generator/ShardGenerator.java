@@ -26,7 +26,7 @@ import io.sentinelsync.bench.tablet.TabletGroup;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.ActionKind;
 import io.sentinelsync.bench.workload.Metric;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.Workload.InitialState;
 import io.sentinelsync.core.ServiceException;
@@ -138,7 +138,7 @@ public final class ShardGenerator implements Generator {
         Baseline baseline = plan.baselines()
                 .get(IntStream.range(0, preload.size())
                         .filter(entry -> preload.get(entry).kind() == ActionKind.DISCONNECT)
-                        .filter(entry -> fleet.isSelected(preload.get(entry).selector(), Scope.OWN, index))
+                        .filter(entry -> fleet.isSelected(preload.get(entry).selector(), OwnerScope.OWN, index))
                         .findFirst()
                         .orElse(initialState == InitialState.STALE ? 0 : preload.size()));
         StreamBaseline stream = baseline.streams().get(tablet.getSlice().view().getRuleSet());
@@ -173,12 +173,12 @@ public final class ShardGenerator implements Generator {
                                     pendingCount.getAsLong(),
                                     onlineTablets.size(),
                                     CONNECT_TIMEOUT_SECONDS,
-                                    measurements.createSnapshot().clientFailures()));
+                                    measurements.createTotals().clientFailures()));
         }
     }
 
     @Override
-    public Measurements.Snapshot runLoad(long originMicros) throws InterruptedException {
+    public Measurements.Totals runLoad(long originMicros) throws InterruptedException {
         measurements.setMeasuredPeriod(originMicros, workload.durationSeconds());
         tablets.getTablets()
                 .forEach(tablet ->
@@ -200,7 +200,7 @@ public final class ShardGenerator implements Generator {
         checkerLoop.finishChecking(drainEndMicros);
         measurements.addCount(Counter.WRITES_UNACKNOWLEDGED, writer.getUnacknowledgedCount());
         close();
-        return measurements.createSnapshot();
+        return measurements.createTotals();
     }
 
     private void runWithIdleIntervals(long originMicros) throws InterruptedException {

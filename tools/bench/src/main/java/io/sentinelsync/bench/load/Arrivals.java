@@ -3,8 +3,8 @@ package io.sentinelsync.bench.load;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.IndexRange;
 import io.sentinelsync.bench.fleet.Shard;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Rate;
-import io.sentinelsync.bench.workload.Scope;
 import io.sentinelsync.bench.workload.Seeds;
 import io.sentinelsync.bench.workload.Selector;
 import io.sentinelsync.bench.workload.Skew;
@@ -34,7 +34,7 @@ final class Arrivals {
     private final long seed;
     private final SkewSampler replacementSampler;
 
-    Arrivals(Fleet fleet, Shard shard, Selector selector, Scope scope, Skew skew, long seed) {
+    Arrivals(Fleet fleet, Shard shard, Selector selector, OwnerScope scope, Skew skew, long seed) {
         this.owners = fleet.selectOwners(selector, scope, fleet.getTopology().getTablets())
                 .toArray();
         this.localOwners = fleet.getTopology().getOwners(scope, shard.tablets());

@@ -7,7 +7,7 @@ import io.sentinelsync.bench.fleet.Memberships;
 import io.sentinelsync.bench.fleet.Shard;
 import io.sentinelsync.bench.fleet.Topology;
 import io.sentinelsync.bench.workload.Action;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Seeds;
 import io.sentinelsync.bench.workload.Workload;
 import io.sentinelsync.bench.workload.WritePattern;
@@ -66,13 +66,13 @@ public record BackendLoad(Fleet fleet, Shard shard, Backend backend, Scheduler s
 
     private void scheduleMembershipChange(Action action, Action.MembershipChange change) {
         Topology topology = fleet.getTopology();
-        Scope movedScope = change.scope() == Scope.CREW ? Scope.OWN : Scope.CREW;
+        OwnerScope movedScope = change.scope() == OwnerScope.CREW ? OwnerScope.OWN : OwnerScope.CREW;
         fleet.selectOwners(action.selector(), movedScope, shard.tablets()).forEach(movedOwner -> {
             SplittableRandom random = Seeds.createRandom(action.seed(), movedOwner);
             IndexRange tablets = topology.getMembers(movedScope, movedOwner);
             int origin = topology.getOwner(change.scope(), tablets.start());
-            IndexRange destinations = change.scope() == Scope.CREW
-                    ? topology.getOwnersInSameRegion(Scope.CREW, origin)
+            IndexRange destinations = change.scope() == OwnerScope.CREW
+                    ? topology.getOwnersInSameRegion(OwnerScope.CREW, origin)
                     : topology.getRegions(change.destinationRegions());
             var fields = new BsonDocument(
                     Memberships.TARGET_FIELD, new BsonInt32(destinations.drawOtherIndex(origin, random)));
@@ -87,14 +87,14 @@ public record BackendLoad(Fleet fleet, Shard shard, Backend backend, Scheduler s
     }
 
     /** Inserts the shard's membership documents of {@code scope}. Those that exist stay as they are. */
-    public void insertMemberships(Scope scope) {
+    public void insertMemberships(OwnerScope scope) {
         shard.tablets().stream().forEach(tablet -> {
             IntList targets = fleet.getInitialSubscriptions(scope, tablet);
             for (int index = 0; index < targets.size(); index++) {
                 BsonDocument fields = new BsonDocument(DocumentGenerator.OWNER_FIELD, new BsonInt32(tablet))
                         .append(
                                 DocumentGenerator.REGION_FIELD,
-                                new BsonInt32(fleet.getTopology().getRegion(Scope.OWN, tablet)))
+                                new BsonInt32(fleet.getTopology().getRegion(OwnerScope.OWN, tablet)))
                         .append(DocumentGenerator.VERSION_FIELD, new BsonInt64(Documents.INITIAL_VERSION))
                         .append(Memberships.TARGET_FIELD, new BsonInt32(targets.getInt(index)));
                 backend.getWriter()

@@ -5,12 +5,12 @@ import io.sentinelsync.bench.check.Observation.RequestKind;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Keys;
 import io.sentinelsync.bench.fleet.Shard;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.measure.Counter;
 import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.tablet.Tablet;
 import io.sentinelsync.bench.tablet.TabletGroup;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Seeds;
 import io.sentinelsync.bench.workload.Workload.Edit;
 import io.sentinelsync.bench.workload.WriteOperation;
@@ -39,7 +39,7 @@ public record EditLoad(
     private static final int MAX_DOCUMENT_DRAWS = 100;
 
     public void scheduleEdits(Edit edit) {
-        var arrivals = new Arrivals(fleet, shard, edit.selector(), Scope.OWN, edit.ownerSkew(), edit.seed());
+        var arrivals = new Arrivals(fleet, shard, edit.selector(), OwnerScope.OWN, edit.ownerSkew(), edit.seed());
         var keySampler = new SkewSampler(edit.keySkew(), edit.seed());
         SplittableRandom random = Seeds.createRandom(edit.seed(), shard.index());
         IntPredicate canEdit =
@@ -84,8 +84,8 @@ public record EditLoad(
 
     /** Uploads up to {@code count} updates of the tablet's own documents, followed by one checkpoint request. */
     void uploadQueuedWrites(Tablet tablet, long count, double second, RandomGenerator random) {
-        StreamView view = tablet.getSlice().view();
-        List<Integer> ownCollections = view.getCollections(Scope.OWN);
+        StreamContent view = tablet.getSlice().view();
+        List<Integer> ownCollections = view.getCollections(OwnerScope.OWN);
         List<Integer> activeCollections = ownCollections.stream()
                 .filter(index -> !fleet.getCollection(index).isCold())
                 .toList();
@@ -113,7 +113,7 @@ public record EditLoad(
 
     /** Creates an update of a document that passes the stream's filter, or an insertion if none is found. */
     private Write createVisibleWrite(
-            StreamView view, int collection, int owner, IntUnaryOperator chooseIndex, RandomGenerator random) {
+            StreamContent view, int collection, int owner, IntUnaryOperator chooseIndex, RandomGenerator random) {
         int documentCount = backend.countDocuments(collection, owner);
         for (int attempt = 0; documentCount > 0 && attempt < MAX_DOCUMENT_DRAWS; attempt++) {
             long id = backend.getDocumentId(collection, owner, chooseIndex.applyAsInt(documentCount));

@@ -4,7 +4,7 @@ import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.tablet.Tablet;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.ActionKind;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Seeds;
 import io.sentinelsync.bench.workload.Workload.Alternation;
 import io.sentinelsync.bench.workload.Workload.CloseMode;
@@ -51,7 +51,7 @@ public final class SessionLoad {
             schedule.scheduleSessionStart(connectSecond);
         }
         actions.stream()
-                .filter(action -> fleet.isSelected(action.selector(), Scope.OWN, tablet.getIndex()))
+                .filter(action -> fleet.isSelected(action.selector(), OwnerScope.OWN, tablet.getIndex()))
                 .forEach(schedule::scheduleAction);
         return isInitiallyOnline;
     }

@@ -23,7 +23,7 @@ public final class Measurements {
     private static final int MAX_CONFIRMATION_COUNT = 100_000;
 
     /** The mergeable JSON form. {@code violations} holds the first few of each invariant. A result file has no {@code confirmations}. */
-    public record Snapshot(
+    public record Totals(
             Map<String, Series> series,
             Map<Counter, Long> counters,
             Map<String, Long> clientFailures,
@@ -109,7 +109,7 @@ public final class Measurements {
         return !violations.isEmpty();
     }
 
-    public void addAll(Snapshot other) {
+    public void addAll(Totals other) {
         other.series().entrySet().parallelStream()
                 .forEach(entry -> getSeries(entry.getKey()).addAll(entry.getValue()));
         other.counters().forEach(this::addCount);
@@ -122,10 +122,10 @@ public final class Measurements {
     }
 
     /** Returns the current state. Its series are shared with this object, so read them only after recording has ended. */
-    public Snapshot createSnapshot() {
+    public Totals createTotals() {
         Map<Counter, Long> totals = new EnumMap<>(Counter.class);
         counters.forEach((counter, adder) -> totals.put(counter, adder.sum()));
-        return new Snapshot(
+        return new Totals(
                 new TreeMap<>(series),
                 totals,
                 new TreeMap<>(clientFailures),

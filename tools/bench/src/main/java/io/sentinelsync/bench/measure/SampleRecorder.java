@@ -3,8 +3,8 @@ package io.sentinelsync.bench.measure;
 import io.sentinelsync.bench.check.Sample;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.workload.Metric;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.PassCriteria.Limit;
-import io.sentinelsync.bench.workload.Scope;
 import java.util.List;
 
 /** Records each sample under its cohort, its node and every limit whose filters it passes. Thread-safe. */
@@ -35,7 +35,7 @@ public record SampleRecorder(Fleet fleet, Measurements measurements) {
                 && (!sample.isMaxOnly() || limit.statistic().equals("max"))
                 && isListed(limit.collections(), sample.collection())
                 && isListed(limit.streams(), sample.stream())
-                && fleet.isSelected(limit.selector(), Scope.OWN, sample.tablet());
+                && fleet.isSelected(limit.selector(), OwnerScope.OWN, sample.tablet());
     }
 
     private static boolean isListed(List<Integer> indexes, int index) {

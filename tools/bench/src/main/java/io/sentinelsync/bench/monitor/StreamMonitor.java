@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.access.ServiceControl;
 import io.sentinelsync.bench.fleet.Fleet;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.measure.SampleRecorder;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.ActionKind;
@@ -38,7 +38,7 @@ public final class StreamMonitor {
                 .toList();
     }
 
-    private static double estimateCoveredBytes(Fleet fleet, StreamView view) {
+    private static double estimateCoveredBytes(Fleet fleet, StreamContent view) {
         double byteCount = 1;
         for (int collection : view.getSpec().collections()) {
             Workload.CollectionSpec spec = fleet.getCollection(collection);
@@ -74,7 +74,7 @@ public final class StreamMonitor {
                 counters.map(SimulatorCounters::scannedBytesByStream).orElse(Map.of());
         Map<String, Long> tokenErrorCounts =
                 counters.map(SimulatorCounters::tokenErrorCountsByStream).orElse(Map.of());
-        for (StreamView view : recorder.fleet().getViews()) {
+        for (StreamContent view : recorder.fleet().getViews()) {
             StreamTracker tracker = trackers.get(view.getIndex());
             service.findStreamStatus(status, view.getIndex()).ifPresent(stream -> {
                 if (view.getSpec().startAtSeconds().isPresent()) {

@@ -2,7 +2,7 @@ package io.sentinelsync.bench.monitor;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.bench.EpochClock;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.measure.SampleRecorder;
 import io.sentinelsync.bench.workload.ActionKind;
 import io.sentinelsync.bench.workload.Invariant;
@@ -21,7 +21,7 @@ final class StreamTracker {
     /** Status and counters are polled separately, and both can be late while nodes fail. */
     private static final long SCAN_TOLERANCE_MICROS = 15 * EpochClock.MICROS_PER_SECOND;
 
-    private final StreamView view;
+    private final StreamContent view;
     private final double coveredBytes;
     private final SampleRecorder recorder;
     private final List<Resnapshot> resnapshots = new ArrayList<>();
@@ -43,7 +43,7 @@ final class StreamTracker {
     private long unexplainedScanMicros;
 
     /** {@code coveredBytes} is the size of the stream's collections and regions before filters. */
-    StreamTracker(StreamView view, double coveredBytes, SampleRecorder recorder) {
+    StreamTracker(StreamContent view, double coveredBytes, SampleRecorder recorder) {
         this.view = view;
         this.coveredBytes = coveredBytes;
         this.recorder = recorder;

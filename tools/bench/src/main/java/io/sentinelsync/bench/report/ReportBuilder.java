@@ -72,7 +72,7 @@ public final class ReportBuilder {
     }
 
     private Report buildReport(List<Interval> extraWindows, List<String> failedNodes) {
-        Measurements.Snapshot measurements = result.measurements();
+        Measurements.Totals measurements = result.measurements();
         var evaluator = new LimitEvaluator(workload, result, failedNodes);
         List<LimitResult> limits = evaluator.evaluateLimits();
         List<String> resnapshotProblems = evaluator.findResnapshotProblems();

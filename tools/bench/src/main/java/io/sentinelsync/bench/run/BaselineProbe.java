@@ -68,8 +68,7 @@ final class BaselineProbe implements AutoCloseable {
                     BenchError.BENCH_SETUP_FAILED,
                     "A checkpoint request was not confirmed within %.0f s. Failures: %s"
                             .formatted(
-                                    TIMEOUT_SECONDS,
-                                    measurements.createSnapshot().clientFailures()));
+                                    TIMEOUT_SECONDS, measurements.createTotals().clientFailures()));
         }
         Map<String, StreamBaseline> baselines = new TreeMap<>();
         for (Tablet tablet : tablets.getTablets()) {
@@ -88,7 +87,7 @@ final class BaselineProbe implements AutoCloseable {
         if (violation != null) {
             throw new ServiceException(BenchError.BENCH_SETUP_FAILED, "The first download is wrong: " + violation);
         }
-        Set<String> failures = measurements.createSnapshot().clientFailures().keySet();
+        Set<String> failures = measurements.createTotals().clientFailures().keySet();
         if (failures.stream().anyMatch(failure -> failure.endsWith("HTTP 401"))) {
             throw new ServiceException(
                     BenchError.BENCH_SETUP_FAILED,

@@ -85,9 +85,9 @@ public final class Benchmark {
         if (settings.runName == null) {
             return benchmark.measureRun(Optional.empty());
         }
-        try (var barrier = new StartBarrier(settings, settings.runName)) {
-            barrier.waitForTurn();
-            return benchmark.measureRun(Optional.of(barrier));
+        try (var synchronizer = new StartSynchronizer(settings, settings.runName)) {
+            synchronizer.waitForTurn();
+            return benchmark.measureRun(Optional.of(synchronizer));
         }
     }
 
@@ -119,7 +119,7 @@ public final class Benchmark {
         return (int) Math.ceil(connectionCount / machineCount / MAX_CONNECTIONS_PER_PROCESS);
     }
 
-    private RunResult measureRun(Optional<StartBarrier> barrier) throws IOException, InterruptedException {
+    private RunResult measureRun(Optional<StartSynchronizer> synchronizer) throws IOException, InterruptedException {
         loadMongoSource();
         settings.listener.onProgress("Starting %s with %d tablets in %s"
                 .formatted(workload.name(), workload.population().tablets(), settings.directory));
@@ -135,12 +135,12 @@ public final class Benchmark {
             try (var preparation = new Preparation(fleet, environment, settings.listener)) {
                 if (settings.machineIndex == 0) {
                     replicateBaseData(environment, preparation);
-                    barrier.ifPresent(StartBarrier::announcePreparation);
+                    synchronizer.ifPresent(StartSynchronizer::announcePreparation);
                 }
                 runStep("preload", () -> baselines.addAll(preparation.runPreload(actions)));
             }
             runStep("connect", () -> startGenerators(environment, baselines, generators));
-            runLoad(selectStartMicros(barrier), environment, generators, monitoring, actions);
+            runLoad(selectStartMicros(synchronizer), environment, generators, monitoring, actions);
             List<ActionOutcome> outcomes = actions.collectOutcomes();
             List<Resnapshot> resnapshots = monitoring.finishMonitoring();
             TailAttribution tail = monitoring.traces.evaluateTraces(measurements, workload.durationSeconds());
@@ -152,7 +152,7 @@ public final class Benchmark {
                     measurements.getOriginMicros(),
                     listLabels(environment),
                     setupSeconds,
-                    measurements.createSnapshot(),
+                    measurements.createTotals(),
                     outcomes,
                     resnapshots,
                     monitoring.resources.summarizeStages(),
@@ -211,9 +211,9 @@ public final class Benchmark {
         generators.connectTablets();
     }
 
-    private long selectStartMicros(Optional<StartBarrier> barrier) throws InterruptedException {
-        long earliestMicros = barrier.isPresent()
-                ? barrier.orElseThrow().waitForStartMicros()
+    private long selectStartMicros(Optional<StartSynchronizer> synchronizer) throws InterruptedException {
+        long earliestMicros = synchronizer.isPresent()
+                ? synchronizer.orElseThrow().waitForStartMicros()
                 : EpochClock.getMicros() + EpochClock.toMicros(0.5);
         return settings.startTime == null ? earliestMicros : settings.startTime.toEpochMilli() * 1000;
     }

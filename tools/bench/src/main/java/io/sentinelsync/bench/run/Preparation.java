@@ -22,7 +22,7 @@ import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.tablet.Baseline;
 import io.sentinelsync.bench.workload.Action;
 import io.sentinelsync.bench.workload.ActionKind;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.util.List;
@@ -61,7 +61,7 @@ final class Preparation implements AutoCloseable {
     }
 
     void insertMemberships() throws InterruptedException {
-        List<Scope> scopes = Memberships.SCOPES.stream()
+        List<OwnerScope> scopes = Memberships.SCOPES.stream()
                 .filter(scope -> fleet.getViews().stream().anyMatch(view -> view.includesScope(scope)))
                 .toList();
         long expectedCount = scopes.stream()

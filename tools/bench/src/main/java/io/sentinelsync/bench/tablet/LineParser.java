@@ -9,7 +9,7 @@ import io.sentinelsync.bench.check.ViolationException;
 import io.sentinelsync.bench.fleet.Documents;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Keys;
-import io.sentinelsync.bench.tablet.BucketStore.Bucket;
+import io.sentinelsync.bench.tablet.BucketPositions.Bucket;
 import io.sentinelsync.bench.workload.Invariant;
 import io.sentinelsync.core.Json;
 import java.io.IOException;
@@ -22,7 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Applies NDJSON stream lines to a tablet's buckets. Only a sample of the rows is decoded. */
-record LineParser(Fleet fleet, BucketStore store) {
+record LineParser(Fleet fleet, BucketPositions store) {
     private static final JsonFactory JSON = new JsonFactory();
     private static final byte[] VERSION_KEY = "\\\"version\\\":".getBytes(UTF_8);
     private static final int ROWS_PER_VALIDATION = 32;

@@ -7,7 +7,7 @@ import com.google.common.collect.Sets;
 import io.sentinelsync.bench.check.ViolationException;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Keys;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.workload.Invariant;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.simulator.DocumentGenerator;
@@ -22,9 +22,9 @@ import org.bson.BsonValue;
 final class RowValidator {
     private RowValidator() {}
 
-    static void validateRow(Fleet fleet, BucketStore.Bucket bucket, long documentKey, JsonNode row)
+    static void validateRow(Fleet fleet, BucketPositions.Bucket bucket, long documentKey, JsonNode row)
             throws IOException, ViolationException {
-        StreamView view = fleet.getView(bucket.getStream());
+        StreamContent view = fleet.getView(bucket.getStream());
         int collection = Keys.getCollection(documentKey);
         List<String> fields = view.getFieldNames(collection);
         Set<String> columns = Sets.newHashSet(row.fieldNames());

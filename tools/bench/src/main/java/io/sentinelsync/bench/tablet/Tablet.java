@@ -16,7 +16,7 @@ import io.sentinelsync.bench.check.Observation.RequestKind;
 import io.sentinelsync.bench.check.ViolationException;
 import io.sentinelsync.bench.fleet.BucketName;
 import io.sentinelsync.bench.fleet.Fleet;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.measure.Counter;
 import io.sentinelsync.bench.tablet.Baseline.StreamBaseline;
 import io.sentinelsync.bench.workload.Seeds;
@@ -44,15 +44,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tablet {
     /** The stream and the buckets of the last complete checkpoint. */
-    public record Slice(StreamView view, LongList ownerKeys) {}
+    public record Slice(StreamContent view, LongList ownerKeys) {}
 
     private final int index;
     private final TabletGroup group;
     private final EventLoop eventLoop;
     private final SplittableRandom random;
     private final LinkModel link;
-    private final BucketStore store;
-    private final CheckpointRequests requests;
+    private final BucketPositions store;
+    private final CheckpointRequester requests;
     private final String authorization;
     private volatile Slice slice;
     private volatile boolean isInSession;
@@ -60,8 +60,8 @@ public final class Tablet {
     /** Behind a load balancer, the node that sent the last checkpoint. */
     private @Nullable String balancedNodeId;
 
-    private @Nullable StreamConnection connection;
-    private @Nullable StreamConnection abandonedConnection;
+    private @Nullable SyncResponseHandler connection;
+    private @Nullable SyncResponseHandler abandonedConnection;
     private boolean isOnline;
     private boolean isReading = true;
     private boolean hasViolation;
@@ -72,17 +72,17 @@ public final class Tablet {
 
     Tablet(int index, TabletGroup group, EventLoop eventLoop, Route route) {
         Fleet fleet = group.getFleet();
-        StreamView view = fleet.getView(fleet.getInitialStream(index));
+        StreamContent view = fleet.getView(fleet.getInitialStream(index));
         this.index = index;
         this.group = group;
         this.eventLoop = eventLoop;
         this.route = route;
         this.random = Seeds.createRandom(Seeds.deriveSeed(fleet.getWorkload().seed(), "tablets"), index);
         this.link = new LinkModel(random);
-        this.store = new BucketStore(view.getIndex(), fleet.getViews().size());
+        this.store = new BucketPositions(view.getIndex(), fleet.getViews().size());
         this.slice = new Slice(view, LongList.of());
         this.authorization = "Token " + group.issueToken(index, view.getRuleSet());
-        this.requests = new CheckpointRequests(this, group);
+        this.requests = new CheckpointRequester(this, group);
     }
 
     public int getIndex() {
@@ -139,7 +139,7 @@ public final class Tablet {
             group.addObservation(new Observation.SessionEnded(index));
             if (closeMode == CloseMode.SILENT && connection != null) {
                 // Keeps one half-open connection per tablet, which bounds the descriptor count.
-                StreamConnection previous = abandonedConnection;
+                SyncResponseHandler previous = abandonedConnection;
                 connection.leaveHalfOpen();
                 abandonedConnection = connection;
                 connection = previous;
@@ -185,7 +185,7 @@ public final class Tablet {
         if (isOnline && connection == null) {
             Map<String, Object> body =
                     Map.of("buckets", store.startConnection(), "client_id", getClientId(), "raw_data", true);
-            connection = new StreamConnection(this, route, new LineParser(group.getFleet(), store));
+            connection = new SyncResponseHandler(this, route, new LineParser(group.getFleet(), store));
             connection.sendRequest(Json.encode(body).toArray());
             group.getMeasurements().addCount(Counter.CONNECTIONS, 1);
         }

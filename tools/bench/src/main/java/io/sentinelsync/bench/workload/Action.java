@@ -73,7 +73,7 @@ public record Action(
     public record LinkChange(Link link) implements Parameters {}
 
     /** The fields of {@code change_membership}. */
-    public record MembershipChange(Scope scope, Interval destinationRegions) implements Parameters {}
+    public record MembershipChange(OwnerScope scope, Interval destinationRegions) implements Parameters {}
 
     /** The fields of {@code cutover}, after which {@code percent} of the tablets read {@code toStream}. */
     public record Cutover(int fromStream, int toStream, double percent) implements Parameters {}

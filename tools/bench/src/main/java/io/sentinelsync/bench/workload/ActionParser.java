@@ -92,7 +92,9 @@ final class ActionParser {
             case SET_LINK -> new Action.LinkChange(resolveLink.apply(entry.getField("link")));
             case CHANGE_MEMBERSHIP ->
                 new Action.MembershipChange(
-                        entry.getField("scope").asIndexIn(List.of("crew", "region")) == 0 ? Scope.CREW : Scope.REGION,
+                        entry.getField("scope").asIndexIn(List.of("crew", "region")) == 0
+                                ? OwnerScope.CREW
+                                : OwnerScope.REGION,
                         entry.readField("destination_regions", LoadParser::parseRegions, Interval.ALL_REGIONS));
             case CUTOVER -> parseCutover(entry);
             case PARTITION ->

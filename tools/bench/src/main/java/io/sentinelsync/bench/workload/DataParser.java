@@ -60,7 +60,7 @@ final class DataParser {
             fields.put(name, type.asEnum(FieldType.class));
         });
         boolean isCold = entry.readField("cold", YamlValue::asBoolean, false);
-        Scope scope = entry.getField("scope").asEnum(Scope.class);
+        OwnerScope scope = entry.getField("scope").asEnum(OwnerScope.class);
         return new CollectionSpec(
                 entry.getField("name").asText(),
                 scope,

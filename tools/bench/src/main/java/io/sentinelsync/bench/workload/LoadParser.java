@@ -73,7 +73,7 @@ final class LoadParser {
     Edit parseEdit(YamlValue entry) {
         Map<Integer, Double> defaultWeights = new LinkedHashMap<>();
         for (int index = 0; index < collections.size(); index++) {
-            defaultWeights.put(index, collections.get(index).scope() == Scope.OWN ? 1.0 : 0.0);
+            defaultWeights.put(index, collections.get(index).scope() == OwnerScope.OWN ? 1.0 : 0.0);
         }
         return new Edit(
                 deriveSeed(entry),

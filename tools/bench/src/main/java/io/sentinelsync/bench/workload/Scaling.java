@@ -44,16 +44,16 @@ record Scaling(
     }
 
     /** Scales {@code documents_per_owner}. A hot collection that has documents keeps at least one for each owner. */
-    int scaleDocumentCount(int count, Scope scope, boolean isCold) {
+    int scaleDocumentCount(int count, OwnerScope scope, boolean isCold) {
         if (isCold) {
             return Math.toIntExact(Math.round(count * coldDataFactor));
         }
-        boolean isScaled = count > 0 && scope != Scope.GLOBAL && scope != Scope.NONE;
+        boolean isScaled = count > 0 && scope != OwnerScope.GLOBAL && scope != OwnerScope.NONE;
         return isScaled ? Math.toIntExact(Math.max(1, Math.round(count * hotDataFactor))) : count;
     }
 
     /** Returns the factor of rates and counts for a collection of {@code scope}. */
-    double getFactor(Scope scope) {
-        return scope == Scope.GLOBAL ? 1 : factor;
+    double getFactor(OwnerScope scope) {
+        return scope == OwnerScope.GLOBAL ? 1 : factor;
     }
 }

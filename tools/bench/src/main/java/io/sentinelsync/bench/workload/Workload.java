@@ -46,7 +46,7 @@ public record Workload(
     /** A source collection. */
     public record CollectionSpec(
             String name,
-            Scope scope,
+            OwnerScope scope,
             int documentsPerOwner,
             RandomValue sizeBytes,
             Map<String, FieldType> fields,

@@ -9,8 +9,8 @@ import io.sentinelsync.bench.TestWorkloads;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Shard;
 import io.sentinelsync.bench.measure.Measurements;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.bench.workload.Rate;
-import io.sentinelsync.bench.workload.Scope;
 import io.sentinelsync.bench.workload.Selector;
 import io.sentinelsync.bench.workload.Skew;
 import java.util.Collection;
@@ -73,7 +73,7 @@ class ArrivalsTest {
         measurements.setMeasuredPeriod(EpochClock.getMicros() - EpochClock.toMicros(100), 100);
         var scheduler = new Scheduler(measurements);
         for (int index = 0; index < shardCount; index++) {
-            new Arrivals(fleet, Shard.create(index, shardCount, 40), Selector.ALL, Scope.OWN, skew, 1)
+            new Arrivals(fleet, Shard.create(index, shardCount, 40), Selector.ALL, OwnerScope.OWN, skew, 1)
                     .schedulePoisson(
                             scheduler, fleet.getWorkload(), RAMP, 1, (owner, second) -> owners.put(second, owner));
         }

@@ -59,8 +59,7 @@ class StreamTrackerTest {
         recordPoll(30, "streaming", 0, 2000, 0);
         tracker.finishTracking();
 
-        assertThat(measurements.createSnapshot().violationCounts())
-                .isEqualTo(Map.of(Invariant.NO_SILENT_RESNAPSHOT, 1L));
+        assertThat(measurements.createTotals().violationCounts()).isEqualTo(Map.of(Invariant.NO_SILENT_RESNAPSHOT, 1L));
     }
 
     @Test

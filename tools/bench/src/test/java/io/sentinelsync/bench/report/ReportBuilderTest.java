@@ -177,7 +177,7 @@ class ReportBuilderTest {
                 0,
                 List.of(),
                 Map.of(),
-                measurements.createSnapshot(),
+                measurements.createTotals(),
                 actions,
                 resnapshots,
                 Map.of(),

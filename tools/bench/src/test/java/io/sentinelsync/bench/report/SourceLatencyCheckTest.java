@@ -126,7 +126,7 @@ class SourceLatencyCheckTest {
                 0,
                 labels,
                 Map.of(),
-                measurements.createSnapshot(),
+                measurements.createTotals(),
                 actions,
                 resnapshots,
                 Map.of(),

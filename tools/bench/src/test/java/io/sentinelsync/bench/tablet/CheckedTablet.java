@@ -2,9 +2,9 @@ package io.sentinelsync.bench.tablet;
 
 import com.google.common.collect.Lists;
 import io.sentinelsync.bench.TestWorkloads;
+import io.sentinelsync.bench.check.CheckListener;
 import io.sentinelsync.bench.check.Checker;
 import io.sentinelsync.bench.check.Commit;
-import io.sentinelsync.bench.check.Findings;
 import io.sentinelsync.bench.check.Observation;
 import io.sentinelsync.bench.check.Observation.BucketDelta;
 import io.sentinelsync.bench.check.Observation.RequestKind;
@@ -18,7 +18,7 @@ import io.sentinelsync.bench.fleet.Shard;
 import io.sentinelsync.bench.fleet.WriteTags;
 import io.sentinelsync.bench.workload.Invariant;
 import io.sentinelsync.bench.workload.Metric;
-import io.sentinelsync.bench.workload.Scope;
+import io.sentinelsync.bench.workload.OwnerScope;
 import io.sentinelsync.core.Json;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Tablet 0 of a small fleet with its checker, and a source and a server that a test operates by hand. */
-final class CheckedTablet implements Findings {
+final class CheckedTablet implements CheckListener {
     /** An operation in the server's log. */
     record LoggedOperation(long commitIndex, String bucket, String table, long id, int owner, int version) {
         boolean isRemoval() {
@@ -55,7 +55,7 @@ final class CheckedTablet implements Findings {
 
     private final Fleet fleet = TestWorkloads.createFleet(TestWorkloads.SMALL);
     private final Checker checker = new Checker(fleet, new Shard(0, new IndexRange(0, 1)), this);
-    private final BucketStore store = new BucketStore(0, 2);
+    private final BucketPositions store = new BucketPositions(0, 2);
     private final WriteTags tags = new WriteTags(0);
     private final Map<String, LoggedOperation> documents = new HashMap<>();
     private final Map<String, Integer> checksums = new HashMap<>();
@@ -73,7 +73,7 @@ final class CheckedTablet implements Findings {
         checker.applyCommit(
                 new Commit(
                         ++commitIndex,
-                        Memberships.getCollectionName(Scope.CREW),
+                        Memberships.getCollectionName(OwnerScope.CREW),
                         0,
                         false,
                         0,

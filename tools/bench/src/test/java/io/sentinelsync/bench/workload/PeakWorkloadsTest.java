@@ -3,7 +3,7 @@ package io.sentinelsync.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.bench.fleet.Fleet;
-import io.sentinelsync.bench.fleet.StreamView;
+import io.sentinelsync.bench.fleet.StreamContent;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +18,7 @@ class PeakWorkloadsTest {
                 .usingRecursiveComparison()
                 .ignoringFields("name", "streams")
                 .isEqualTo(peak);
-        assertThat(fleet.getViews()).extracting(StreamView::getRuleSet).containsExactly("field", "field");
+        assertThat(fleet.getViews()).extracting(StreamContent::getRuleSet).containsExactly("field", "field");
         assertThat(fleet.getTopology().getTablets().stream()
                         .map(fleet::getInitialStream)
                         .distinct())

@@ -2,7 +2,7 @@ package io.sentinelsync.simulator.changestream;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.sentinelsync.simulator.primary.SourceView;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.replica.EventBatch;
 import io.sentinelsync.simulator.replica.PrimaryProtocol;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogResponse;
@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class BatchReader {
     private static final int READ_AHEAD_PAGE_COUNT = 4;
 
-    private final SourceView view;
+    private final LogHeadCache view;
     private final EventTail tail;
     private final Deque<DecodedBatch> unreadBatches = new ArrayDeque<>();
     private final EventPipeline pipeline;
     private final Deque<CompletableFuture<List<DecodedBatch>>> nextPages = new ArrayDeque<>();
     private CompletableFuture<List<EventBatch>> lastRead = completedFuture(List.of());
 
-    BatchReader(SourceView view, EventTail tail, EventPipeline pipeline) {
+    BatchReader(LogHeadCache view, EventTail tail, EventPipeline pipeline) {
         this.pipeline = pipeline;
         this.view = view;
         this.tail = tail;

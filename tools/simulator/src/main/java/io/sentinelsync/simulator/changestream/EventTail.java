@@ -1,7 +1,7 @@
 package io.sentinelsync.simulator.changestream;
 
 import io.sentinelsync.core.Futures;
-import io.sentinelsync.simulator.primary.SourceView;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.replica.EventBatch;
 import io.sentinelsync.simulator.replica.PaddingCodec;
 import io.sentinelsync.simulator.replica.PrimaryProtocol.LogResponse;
@@ -27,7 +27,7 @@ public final class EventTail {
     private static final int PIPELINED_POLL_COUNT = 4;
 
     private final long sessionId = ThreadLocalRandom.current().nextLong();
-    private final SourceView view;
+    private final LogHeadCache view;
     private final Executor executor;
     private final PaddingCodec paddingCodec;
     private final RecentBatches<EventBatch> cache = RecentBatches.createCompact(CACHE_BYTES);
@@ -41,7 +41,7 @@ public final class EventTail {
     private long lastUseNanos;
     private int pollCount;
 
-    public EventTail(SourceView view, PaddingCodec paddingCodec, Executor executor) {
+    public EventTail(LogHeadCache view, PaddingCodec paddingCodec, Executor executor) {
         this.paddingCodec = paddingCodec;
         this.view = view;
         this.executor = executor;

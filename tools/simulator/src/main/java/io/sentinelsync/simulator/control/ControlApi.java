@@ -16,15 +16,15 @@ import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.HttpEndpoint;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.simulator.Fault;
 import io.sentinelsync.simulator.SimulatorConfig;
 import io.sentinelsync.simulator.SimulatorControl;
 import io.sentinelsync.simulator.SourceBehavior;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.primary.PrimaryClient;
-import io.sentinelsync.simulator.primary.SourceView;
 import io.sentinelsync.simulator.query.RawDocuments;
 import io.sentinelsync.simulator.replica.Counters;
 import io.sentinelsync.simulator.replica.Mutation;
@@ -41,7 +41,7 @@ import org.bson.BsonString;
 public final class ControlApi {
     /** Completes when the node's router has the latest state. */
     private static final RpcMethod<Bytes, Bytes> REFRESH_STATE =
-            new RpcMethod<>("simulator.refreshState", Lane.CONTROL, Codec.BYTES, Codec.BYTES);
+            new RpcMethod<>("simulator.refreshState", TrafficClass.CONTROL, Codec.BYTES, Codec.BYTES);
 
     private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_REQUEST_BYTES = 1 << 20;
@@ -50,7 +50,7 @@ public final class ControlApi {
     private final PrimaryClient primary;
     private final List<SimulatorConfig.Node> nodes;
 
-    public ControlApi(SimulatorConfig config, Rpc rpc, PrimaryClient primary, SourceView view) {
+    public ControlApi(SimulatorConfig config, Rpc rpc, PrimaryClient primary, LogHeadCache view) {
         this.rpc = rpc;
         this.primary = primary;
         nodes = config.nodes();

@@ -8,8 +8,8 @@ import io.sentinelsync.rpc.Transports;
 import io.sentinelsync.simulator.SimulatorConfig;
 import io.sentinelsync.simulator.changestream.EventTail;
 import io.sentinelsync.simulator.control.ControlApi;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.primary.PrimaryClient;
-import io.sentinelsync.simulator.primary.SourceView;
 import io.sentinelsync.simulator.query.SeededDocuments;
 import io.sentinelsync.simulator.replica.PaddingCodec;
 import io.sentinelsync.simulator.replica.Replica;
@@ -69,7 +69,7 @@ public final class SimulatorNode implements AutoCloseable {
         }
         var primary = new PrimaryClient(config, rpc);
         stopActions.push(primary::close);
-        var view = new SourceView(config, primary, rpc.getEventLoops());
+        var view = new LogHeadCache(config, primary, rpc.getEventLoops());
         stopActions.push(view::close);
         var readers = new ThreadPoolExecutor(
                 0,

@@ -15,9 +15,10 @@ public interface DocumentStage {
                 Filter filter = Filter.parse(stage.argument().asDocument());
                 yield document -> filter.matchesDocument(document) ? document : null;
             }
-            case "$project" -> Projection.parseProject(stage.argument().asDocument())::applyTo;
-            case "$set", "$addFields" -> Projection.parseSet(stage.argument().asDocument())::applyTo;
-            case "$unset" -> Projection.parseUnset(stage.argument())::applyTo;
+            case "$project" -> ProjectionStage.parseProject(stage.argument().asDocument())::applyTo;
+            case "$set", "$addFields" ->
+                ProjectionStage.parseSet(stage.argument().asDocument())::applyTo;
+            case "$unset" -> ProjectionStage.parseUnset(stage.argument())::applyTo;
             default -> throw CommandException.createUnsupported("pipeline stage", stage.name());
         };
     }

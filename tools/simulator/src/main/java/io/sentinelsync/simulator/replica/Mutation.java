@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Mutation(Kind kind, String target, boolean isFromService, boolean isOrdered, List<Bytes> arguments) {
     /** Changes nothing. Its commit proves that the primary's state is current. */
-    static final Mutation BARRIER = createInternal(Kind.BARRIER, "");
+    static final Mutation NO_OP = createInternal(Kind.BARRIER, "");
 
     /** What a mutation does. The names are stored. */
     public enum Kind {

@@ -6,8 +6,8 @@ import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.rpc.Lane;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.simulator.CommitPage;
 import io.sentinelsync.simulator.query.OverlayPage;
 import io.sentinelsync.simulator.query.RawDocuments;
@@ -30,49 +30,52 @@ public final class PrimaryProtocol {
 
     /** Succeeds on the node that considers itself the primary. */
     public static final RpcMethod<Bytes, Bytes> PROBE =
-            new RpcMethod<>("simulator.probe", Lane.CONTROL, Codec.BYTES, Codec.BYTES);
+            new RpcMethod<>("simulator.probe", TrafficClass.CONTROL, Codec.BYTES, Codec.BYTES);
 
     /** Starts a transfer of leadership to another voter. */
     public static final RpcMethod<Bytes, Bytes> STEP_DOWN =
-            new RpcMethod<>("simulator.stepDown", Lane.CONTROL, Codec.BYTES, Codec.BYTES);
+            new RpcMethod<>("simulator.stepDown", TrafficClass.CONTROL, Codec.BYTES, Codec.BYTES);
 
     /** Returns the BSON reply. */
     public static final RpcMethod<Mutation, Bytes> MUTATE = new RpcMethod<>(
-            "simulator.mutate", Lane.FEED, new Codec<>(Mutation::writeTo, Mutation::readFrom), Codec.BYTES);
+            "simulator.mutate", TrafficClass.FEED, new Codec<>(Mutation::writeTo, Mutation::readFrom), Codec.BYTES);
 
     /** Returns the head linearizably. */
     public static final RpcMethod<LogRequest, LogResponse> READ_HEAD =
-            new RpcMethod<>("simulator.readHead", Lane.CONTROL, LOG_REQUEST, LOG_RESPONSE);
+            new RpcMethod<>("simulator.readHead", TrafficClass.CONTROL, LOG_REQUEST, LOG_RESPONSE);
 
     /** Returns the head when the state changes. */
     public static final RpcMethod<LogRequest, LogResponse> POLL_STATE =
-            new RpcMethod<>("simulator.pollState", Lane.CONTROL, LOG_REQUEST, LOG_RESPONSE);
+            new RpcMethod<>("simulator.pollState", TrafficClass.CONTROL, LOG_REQUEST, LOG_RESPONSE);
 
     /** Returns the events after those of the session's previous poll, when there are any. */
     public static final RpcMethod<EventPoll, LogResponse> POLL_EVENTS = new RpcMethod<>(
-            "simulator.pollEvents", Lane.FEED, new Codec<>(EventPoll::writeTo, EventPoll::readFrom), LOG_RESPONSE);
+            "simulator.pollEvents",
+            TrafficClass.FEED,
+            new Codec<>(EventPoll::writeTo, EventPoll::readFrom),
+            LOG_RESPONSE);
 
     /** Returns the next events, on the connection for cursors that are catching up. */
     public static final RpcMethod<LogRequest, LogResponse> READ_EVENTS =
-            new RpcMethod<>("simulator.readEvents", Lane.BULK, LOG_REQUEST, LOG_RESPONSE);
+            new RpcMethod<>("simulator.readEvents", TrafficClass.BULK, LOG_REQUEST, LOG_RESPONSE);
 
     public static final RpcMethod<PageRequest, OverlayPage> READ_PAGE = new RpcMethod<>(
             "simulator.readPage",
-            Lane.BULK,
+            TrafficClass.BULK,
             new Codec<>(PageRequest::writeTo, PageRequest::readFrom),
             new Codec<>(OverlayPage::writeTo, OverlayPage::readFrom));
 
     /** Maps a number of scanned bytes to the nanoseconds that their reply must wait. */
     public static final RpcMethod<Long, Long> RESERVE_SCAN =
-            new RpcMethod<>("simulator.reserveScan", Lane.CONTROL, LONG_CODEC, LONG_CODEC);
+            new RpcMethod<>("simulator.reserveScan", TrafficClass.CONTROL, LONG_CODEC, LONG_CODEC);
 
     /** Maps a commit index to the encoded {@link CommitPage} after it, linearizably. */
     public static final RpcMethod<Long, Bytes> READ_COMMITS =
-            new RpcMethod<>("simulator.readCommits", Lane.BULK, LONG_CODEC, Codec.BYTES);
+            new RpcMethod<>("simulator.readCommits", TrafficClass.BULK, LONG_CODEC, Codec.BYTES);
 
     /** Returns all {@link Counters} linearizably. */
-    public static final RpcMethod<Bytes, CounterValues> READ_COUNTERS =
-            new RpcMethod<>("simulator.readCounters", Lane.CONTROL, Codec.BYTES, Codec.ofJson(CounterValues.class));
+    public static final RpcMethod<Bytes, CounterValues> READ_COUNTERS = new RpcMethod<>(
+            "simulator.readCounters", TrafficClass.CONTROL, Codec.BYTES, Codec.ofJson(CounterValues.class));
 
     private PrimaryProtocol() {}
 

@@ -100,8 +100,8 @@ public final class Replica implements AutoCloseable {
         register(PrimaryProtocol.MUTATE, this::executeMutation);
         register(
                 PrimaryProtocol.READ_HEAD,
-                request -> commitBarrier()
-                        .thenApply(done -> LogResponse.create(request, stateMachine.getHead(), List.of())));
+                request ->
+                        commitNoOp().thenApply(done -> LogResponse.create(request, stateMachine.getHead(), List.of())));
         register(
                 PrimaryProtocol.POLL_STATE,
                 request -> waiters.awaitHead(
@@ -116,14 +116,14 @@ public final class Replica implements AutoCloseable {
                         throttle.reserveScan(byteCount, getBehavior().snapshotReadMbPerSecond(), System.nanoTime())));
         register(
                 PrimaryProtocol.READ_COMMITS,
-                afterIndex -> commitBarrier()
+                afterIndex -> commitNoOp()
                         .thenApplyAsync(
                                 done -> CommitPage.compressPage(
                                         stateMachine.getStore().readCommits(afterIndex)),
                                 workers));
         register(
                 PrimaryProtocol.READ_COUNTERS,
-                request -> commitBarrier()
+                request -> commitNoOp()
                         .thenApplyAsync(
                                 done -> new CounterValues(
                                         config.nodeId(), stateMachine.getStore().readCounters()),
@@ -139,8 +139,8 @@ public final class Replica implements AutoCloseable {
     }
 
     /** Shares an entry with concurrent writes, so under load a linearizable read adds no Raft work. */
-    private CompletableFuture<Bytes> commitBarrier() {
-        return batcher.submitMutation(Mutation.BARRIER);
+    private CompletableFuture<Bytes> commitNoOp() {
+        return batcher.submitMutation(Mutation.NO_OP);
     }
 
     /**

@@ -155,13 +155,13 @@ final class SourceStateMachine implements LogStateMachine, AutoCloseable {
     }
 
     @Override
-    public long writeSnapshot(Path snapshotDirectory) {
+    public long writeRaftSnapshot(Path snapshotDirectory) {
         store.getRocks().createCheckpoint(snapshotDirectory);
         return head.entryIndex();
     }
 
     @Override
-    public void installSnapshot(Path snapshotDirectory) throws IOException {
+    public void installRaftSnapshot(Path snapshotDirectory) throws IOException {
         deleteStore();
         DurableFiles.movePath(snapshotDirectory, directory);
         openStore();

@@ -3,7 +3,7 @@ package io.sentinelsync.simulator.router;
 import com.google.common.primitives.Ints;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.simulator.Fault;
-import io.sentinelsync.simulator.primary.SourceView;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.query.Filter;
 import io.sentinelsync.simulator.query.Namespace;
 import io.sentinelsync.simulator.query.RawDocuments;
@@ -34,10 +34,10 @@ final class CatalogCommands {
              internal: {kind: "azuredocumentdb", documentdb_versions: ["simulator"]}}
             """.formatted(RawDocuments.MAX_DOCUMENT_BYTES, WireConnection.MAX_MESSAGE_BYTES));
 
-    private final SourceView view;
+    private final LogHeadCache view;
     private final CursorRegistry cursors;
 
-    CatalogCommands(SourceView view, CursorRegistry cursors) {
+    CatalogCommands(LogHeadCache view, CursorRegistry cursors) {
         this.view = view;
         this.cursors = cursors;
     }

@@ -4,8 +4,8 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.primary.PrimaryClient;
-import io.sentinelsync.simulator.primary.SourceView;
 import io.sentinelsync.simulator.query.BlockingStages;
 import io.sentinelsync.simulator.query.DocumentScan;
 import io.sentinelsync.simulator.query.Filter;
@@ -44,7 +44,7 @@ final class CollectionReader {
     private static final long MAX_RESERVATION_BYTES = 8 << 20;
 
     private final PrimaryClient primary;
-    private final SourceView view;
+    private final LogHeadCache view;
     private final String namespace;
     private final long entryIndex;
     private final @Nullable StoredCollection collection;
@@ -56,7 +56,7 @@ final class CollectionReader {
     private long examinedBytes;
 
     CollectionReader(
-            PrimaryClient primary, SourceView view, Map<String, SeededDocuments> seededByName, Namespace namespace) {
+            PrimaryClient primary, LogHeadCache view, Map<String, SeededDocuments> seededByName, Namespace namespace) {
         this.primary = primary;
         this.view = view;
         this.namespace = namespace.toString();

@@ -3,10 +3,10 @@ package io.sentinelsync.simulator.router;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.simulator.changestream.ChangeCursor;
+import io.sentinelsync.simulator.changestream.ChangeStreamCursor;
 import io.sentinelsync.simulator.changestream.EventTail;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.primary.PrimaryClient;
-import io.sentinelsync.simulator.primary.SourceView;
 import io.sentinelsync.simulator.query.BlockingStages;
 import io.sentinelsync.simulator.query.CommandException;
 import io.sentinelsync.simulator.query.FieldPath;
@@ -51,14 +51,14 @@ final class ReadCommands {
             BsonArray.parse("[{$match: {}}, {$group: {_id: 1, n: {$sum: 1}}}]");
 
     private final PrimaryClient primary;
-    private final SourceView view;
+    private final LogHeadCache view;
     private final EventTail tail;
     private final Map<String, SeededDocuments> seededByName;
     private final CursorRegistry cursors;
 
     ReadCommands(
             PrimaryClient primary,
-            SourceView view,
+            LogHeadCache view,
             EventTail tail,
             Map<String, SeededDocuments> seededByName,
             CursorRegistry cursors) {
@@ -151,8 +151,8 @@ final class ReadCommands {
 
     private ServerCursor openChangeCursor(Command command, List<Stage> stages) {
         String stream = command.getStream();
-        ChangeCursor cursor =
-                countTokenErrors(stream, () -> new ChangeCursor(command, stages, view, tail, this::lookUpDocument));
+        ChangeStreamCursor cursor = countTokenErrors(
+                stream, () -> new ChangeStreamCursor(command, stages, view, tail, this::lookUpDocument));
         return new ServerCursor() {
             @Override
             public String getNamespace() {

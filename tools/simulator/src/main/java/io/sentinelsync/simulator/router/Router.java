@@ -4,8 +4,8 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.simulator.Fault;
 import io.sentinelsync.simulator.SimulatorError;
 import io.sentinelsync.simulator.changestream.EventTail;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.primary.PrimaryClient;
-import io.sentinelsync.simulator.primary.SourceView;
 import io.sentinelsync.simulator.query.CommandException;
 import io.sentinelsync.simulator.query.SeededDocuments;
 import io.sentinelsync.simulator.query.ServerCode;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
-    private final SourceView view;
+    private final LogHeadCache view;
     private final Executor workers;
     private final CursorRegistry cursors = new CursorRegistry();
     private final WriteCommands writes;
@@ -36,7 +36,7 @@ public final class Router {
     /** Commands that block, such as a waiting {@code getMore}, each occupy a thread of {@code workers}. */
     public Router(
             PrimaryClient primary,
-            SourceView view,
+            LogHeadCache view,
             EventTail tail,
             Map<String, SeededDocuments> seededByName,
             Executor workers) {

@@ -2,8 +2,8 @@ package io.sentinelsync.simulator.router;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.simulator.Fault;
+import io.sentinelsync.simulator.primary.LogHeadCache;
 import io.sentinelsync.simulator.primary.PrimaryClient;
-import io.sentinelsync.simulator.primary.SourceView;
 import io.sentinelsync.simulator.query.ServerCode;
 import io.sentinelsync.simulator.replica.Delays;
 import io.sentinelsync.simulator.replica.Mutation;
@@ -22,12 +22,12 @@ final class WriteCommands {
     private static final long ESTIMATE_STEP_NANOS = 5_000;
 
     private final PrimaryClient primary;
-    private final SourceView view;
+    private final LogHeadCache view;
 
     /** Tracks the 80th percentile of the time that a commit really takes. */
     private final AtomicLong commitNanosEstimate = new AtomicLong(TimeUnit.MILLISECONDS.toNanos(2));
 
-    WriteCommands(PrimaryClient primary, SourceView view) {
+    WriteCommands(PrimaryClient primary, LogHeadCache view) {
         this.primary = primary;
         this.view = view;
     }

@@ -52,8 +52,9 @@ class SourceStateMachineTest {
                 applyMutations(first, index, createMutation(Mutation.Kind.INSERT, "{}"));
             }
             try (SourceStateMachine second = openMachine("second")) {
-                assertThat(first.writeSnapshot(directory.resolve("snapshot"))).isEqualTo(10);
-                second.installSnapshot(directory.resolve("snapshot"));
+                assertThat(first.writeRaftSnapshot(directory.resolve("snapshot")))
+                        .isEqualTo(10);
+                second.installRaftSnapshot(directory.resolve("snapshot"));
             }
 
             try (SourceStateMachine second = openMachine("second")) {

@@ -1,0 +1,357 @@
+package io.sentinelsync.gateway.sync;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.UserInspection;
+import io.sentinelsync.gateway.protocol.StreamRequest;
+import io.sentinelsync.rules.RequestContext;
+import io.sentinelsync.stream.ObservedRequest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/**
+ * All of a gateway's state for one rule set: its sessions, checkpoint requests and stream views. The state belongs to
+ * one serial executor. Public methods are thread-safe and hand their work to it.
+ */
+public final class RuleSetActor {
+    /** The interval at which the owner must call {@link #onTimer}. */
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    /** The actor's load at its last tick. */
+    public record Status(
+            Map<StreamId, Integer> sessionsByStream, int pendingRequestCount, int bucketCount, boolean hasLiveFeed) {}
+
+    private final String name;
+    private final SyncEnvironment environment;
+    private final SessionScheduler scheduler;
+    private final PageReadQueue pageReader;
+    private final StreamRouter router;
+    private final CheckpointRequests requests;
+    private final AdmissionBounds admissionBounds;
+    private final ConnectPacer connectPacer = new ConnectPacer();
+    private final LargeResolutions largeResolutions;
+    private final UserRateLimiter rateLimiter;
+    private final UserWorkLimiter workLimiter;
+    private final ListMultimap<Long, Session> sessionsByUser = ArrayListMultimap.create(16, 1);
+    private volatile Status status = new Status(Map.of(), 0, 0, false);
+    private boolean isClosed;
+
+    /**
+     * Starts following the rule set {@code routing}, which is a record of {@code metadata}.
+     *
+     * @param yieldingExecutor runs tasks on the thread of {@code executor}, after that thread's pending I/O
+     */
+    public static RuleSetActor start(
+            RuleSetRecord routing,
+            MetadataView metadata,
+            SyncEnvironment environment,
+            Executor executor,
+            Executor yieldingExecutor) {
+        var actor = new RuleSetActor(
+                routing, environment, new SessionScheduler(executor, yieldingExecutor, environment.nanoClock()));
+        actor.updateRouting(metadata);
+        return actor;
+    }
+
+    private RuleSetActor(RuleSetRecord routing, SyncEnvironment environment, SessionScheduler scheduler) {
+        this.name = routing.name();
+        this.environment = environment;
+        this.scheduler = scheduler;
+        this.pageReader = new PageReadQueue(environment, scheduler);
+        this.router = new StreamRouter(routing, environment, scheduler, new ViewListener());
+        this.requests = new CheckpointRequests(environment, scheduler, router);
+        this.admissionBounds = new AdmissionBounds(environment, scheduler, router, requests);
+        this.largeResolutions = new LargeResolutions(environment, scheduler);
+        this.workLimiter = new UserWorkLimiter(environment.limits().maxWorkPerUserPerSecond());
+        this.rateLimiter = new UserRateLimiter(
+                environment.limits().maxRequestsPerUserPerSecond(),
+                environment.nanoClock().getAsLong());
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public TokenPolicy getTokenPolicy() {
+        return router.getRouting().tokenPolicy();
+    }
+
+    public Status getStatus() {
+        return status;
+    }
+
+    /** Makes the next {@link #updateRouting} apply whatever its version, which a restore of the metadata has lowered. */
+    public void resetMetadataVersion() {
+        scheduler.execute(router::resetMetadataVersion);
+    }
+
+    public void updateRouting(MetadataView metadata) {
+        scheduler.execute(() -> applyRouting(metadata));
+    }
+
+    /** Opens a sync stream. Refusals are reported to {@code output}. The caller must close the session. */
+    public Session openSession(long userKey, StreamRequest request, SessionOutput output) {
+        var session = new Session(this, userKey, request, output);
+        // Registering first means that a checkpoint request is either below the heads read next or seen in the feed.
+        Futures.logFailure(Futures.composeAsync(() -> registerSession(session), scheduler::executeInBackground)
+                .thenCompose(ignored -> requestCheckpointIfMoved(userKey, request))
+                .thenCompose(ignored -> environment.metadataReader().get())
+                .thenCompose(metadata -> readHeadsAndAdmit(session, metadata))
+                .exceptionallyAsync(
+                        failure -> {
+                            session.fail(ServiceException.from(failure));
+                            return null;
+                        },
+                        scheduler));
+        return session;
+    }
+
+    /**
+     * Returns the ID of a checkpoint that includes every source write acknowledged before the call.
+     *
+     * @param waitsForSnapshot whether a snapshot fails the request only at its timeout, instead of at once
+     */
+    public CompletableFuture<Long> requestCheckpoint(long userKey, boolean waitsForSnapshot) {
+        var answer = new CompletableFuture<Long>();
+        scheduler.execute(() -> {
+            try {
+                admitRequest(userKey);
+                requests.addRequest(userKey, answer, waitsForSnapshot);
+                router.getViews().forEach(view -> view.prioritizeUser(userKey, answer));
+            } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+            }
+        });
+        return answer;
+    }
+
+    /** Counts {@code requestCount} requests against the user's rate limit, and fails if that exceeds it. */
+    public CompletableFuture<Void> countRequests(long userKey, int requestCount) {
+        return CompletableFuture.runAsync(
+                () -> rateLimiter.countRequests(
+                        userKey, requestCount, environment.nanoClock().getAsLong()),
+                scheduler);
+    }
+
+    public CompletableFuture<UserInspection> inspectUser(NodeId nodeId, long userKey) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long nowNanos = environment.nanoClock().getAsLong();
+                    return UserInspection.withoutHistory(
+                            nodeId,
+                            sessionsByUser.get(userKey).stream()
+                                    .map(session -> session.describeConnection(true))
+                                    .toList(),
+                            requests.inspectUser(userKey, nowNanos));
+                },
+                scheduler);
+    }
+
+    /**
+     * Returns the requests of up to {@code maxCount} sessions. They are in the order of a hash of the user ID, so the time
+     * of a connect does not bias the sample. Large requests are omitted, which bounds the size of the result.
+     */
+    public CompletableFuture<List<RequestContext>> sampleUsers(int maxCount) {
+        return CompletableFuture.supplyAsync(
+                () -> sessionsByUser.values().stream()
+                        .filter(session -> session.getWeight() == 1)
+                        .limit(maxCount)
+                        .map(Session::getRequestContext)
+                        .toList(),
+                scheduler);
+    }
+
+    public void onTimer() {
+        scheduler.execute(() -> {
+            if (isClosed) {
+                return;
+            }
+            connectPacer.onTick();
+            router.onTick();
+            admissionBounds.onTick(environment.nanoClock().getAsLong());
+            requests.onTick(environment.nanoClock().getAsLong());
+            workLimiter.onTick();
+            largeResolutions.grantTurns();
+            scheduler.onTick();
+            Collection<StreamView> views = router.getViews();
+            status = new Status(
+                    views.stream()
+                            .collect(Collectors.toMap(
+                                    StreamView::getStreamId,
+                                    view -> view.getSessions().size())),
+                    requests.getPendingCount(),
+                    views.stream().mapToInt(StreamView::getBucketCount).sum(),
+                    views.stream().anyMatch(StreamView::isLive));
+        });
+    }
+
+    /** Fails the pending checkpoint requests, so that their clients retry at another node. */
+    public void failRequests(ServiceException failure) {
+        scheduler.execute(() -> requests.failRequests(failure));
+    }
+
+    /** Fails all sessions and requests with {@code failure}, and closes the feeds. */
+    public CompletableFuture<Void> close(ServiceException failure) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    isClosed = true;
+                    requests.failRequests(failure);
+                    List.copyOf(sessionsByUser.values()).forEach(session -> session.fail(failure));
+                    router.getViews().forEach(StreamView::close);
+                },
+                scheduler);
+    }
+
+    SyncEnvironment getEnvironment() {
+        return environment;
+    }
+
+    SessionScheduler getScheduler() {
+        return scheduler;
+    }
+
+    PageReadQueue getPageReader() {
+        return pageReader;
+    }
+
+    StreamRouter getRouter() {
+        return router;
+    }
+
+    LargeResolutions getLargeResolutions() {
+        return largeResolutions;
+    }
+
+    UserWorkLimiter getWorkLimiter() {
+        return workLimiter;
+    }
+
+    static long computeShareOfTick(long unitsPerSecond) {
+        return Math.max(1, unitsPerSecond * TICK_INTERVAL.toMillis() / 1000);
+    }
+
+    /** Changes the reservation of {@code session}. Throws LIMIT_EXCEEDED if its user or the node has no room for an increase. */
+    void resizeReservation(Session session, long newCount) {
+        long increase = newCount - session.getReservedBucketCount();
+        if (increase > 0) {
+            long userCount = increase
+                    + sessionsByUser.get(session.getUserKey()).stream()
+                            .mapToLong(Session::getReservedBucketCount)
+                            .sum();
+            if (userCount > environment.limits().maxBucketsPerUser()) {
+                throw GatewayError.LIMIT_EXCEEDED.createException(
+                        "The user's sync streams on this node would have bucketCount=%d, above maxBucketsPerUser=%d."
+                                .formatted(userCount, environment.limits().maxBucketsPerUser()));
+            }
+        }
+        environment.bucketBudget().resizeReservation(session.getReservedBucketCount(), newCount);
+    }
+
+    void removeSession(Session session) {
+        sessionsByUser.remove(session.getUserKey(), session);
+        largeResolutions.removeSession(session);
+    }
+
+    private void admitRequest(long userKey) {
+        if (isClosed) {
+            throw GatewayError.GATEWAY_UNAVAILABLE.createException(
+                    "This node no longer serves ruleSet=%s.".formatted(name));
+        }
+        rateLimiter.countRequests(userKey, 1, environment.nanoClock().getAsLong());
+    }
+
+    /** Completes when {@code session} may start its reads. */
+    private CompletableFuture<Void> registerSession(Session session) {
+        admitRequest(session.getUserKey());
+        List<Session> userSessions = sessionsByUser.get(session.getUserKey());
+        int maxConnections = environment.limits().maxConnectionsPerUser();
+        if (userSessions.stream().mapToInt(Session::getWeight).sum() >= maxConnections) {
+            throw GatewayError.LIMIT_EXCEEDED.createException(
+                    "The user has maxConnectionsPerUser=%d sync streams on this node; one with a large request counts as several."
+                            .formatted(maxConnections));
+        }
+        session.reserveMemory(0);
+        userSessions.add(session);
+        return connectPacer.awaitStart(session);
+    }
+
+    /**
+     * Completes once the heads cover what a client that moves from another service may have seen or written there. That
+     * service's write checkpoint is below every ID here, so an older first checkpoint would revert the client's edits.
+     */
+    private CompletableFuture<?> requestCheckpointIfMoved(long userKey, StreamRequest request) {
+        Set<String> bucketNames = request.positions().keySet();
+        return bucketNames.isEmpty() || bucketNames.stream().anyMatch(BucketState::hasStreamPrefix)
+                ? CompletableFuture.completedFuture(null)
+                : requestCheckpoint(userKey, false);
+    }
+
+    private CompletableFuture<Void> readHeadsAndAdmit(Session session, MetadataView metadata) {
+        RuleSetRecord routing = metadata.get(RuleSetRecord.TABLE.getKey(name))
+                .orElseThrow(() ->
+                        GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
+        return admissionBounds
+                .readBound(routing, session.getUserKey())
+                .thenAcceptAsync(
+                        bound -> {
+                            applyRouting(metadata);
+                            router.admitSession(session, bound.checkpointId(), bound.heads());
+                        },
+                        scheduler::executeInBackground);
+    }
+
+    private void applyRouting(MetadataView metadata) {
+        if (!isClosed && router.updateRouting(metadata)) {
+            requests.reevaluateRequests();
+            scheduleMisroutedSessions();
+        }
+    }
+
+    private void scheduleMisroutedSessions() {
+        sessionsByUser.values().stream().filter(router::isMisrouted).forEach(scheduler::scheduleSession);
+    }
+
+    private final class ViewListener implements StreamView.Listener {
+        @Override
+        public void onRequests(StreamView view, List<ObservedRequest> observedRequests) {
+            for (ObservedRequest request : observedRequests) {
+                if (sessionsByUser.containsKey(request.userKey())) {
+                    sessionsByUser
+                            .get(request.userKey())
+                            .forEach(session -> session.confirmCheckpoint(request.checkpointId()));
+                }
+                requests.observeRequest(view.getStreamId(), request);
+                if (router.observeCutoverRequest(view.getStreamId(), request)) {
+                    scheduleMisroutedSessions();
+                }
+            }
+        }
+
+        @Override
+        public void onGap(StreamView view) {
+            view.getSessions()
+                    .forEach(session -> session.requireCheckpoint(view.getHead().checkpointId()));
+            requests.reevaluateRequests();
+            requests.resendRequests(view.getStreamId());
+        }
+
+        @Override
+        public void onStateChange() {
+            requests.reevaluateRequests();
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.sentinelsync.integration.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Json;
+import io.sentinelsync.gateway.model.ModelSyncClient;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/** A client that reconnects by itself, validates the protocol and records every complete checkpoint. Thread-safe. */
+final class RecordingClient implements AutoCloseable {
+    /**
+     * The client's state at one complete checkpoint.
+     *
+     * @param rows the content by "table/id"
+     * @param operationCount the operations that the client has downloaded since its creation
+     */
+    record Checkpoint(long id, Map<String, String> rows, int operationCount) {}
+
+    private final ModelSyncClient model = new ModelSyncClient();
+    private final List<Checkpoint> checkpoints = new CopyOnWriteArrayList<>();
+    private final ExecutorService thread = Executors.newSingleThreadExecutor();
+    private final CompletableFuture<Void> syncLoop;
+    private volatile InputStream body = InputStream.nullInputStream();
+
+    RecordingClient(HttpClient client, Supplier<HttpRequest.Builder> requestFactory) {
+        syncLoop = CompletableFuture.runAsync(() -> runSyncLoop(client, requestFactory), thread);
+    }
+
+    /** Throws if the service has violated the protocol. */
+    List<Checkpoint> getCheckpoints() {
+        if (syncLoop.isDone()) {
+            syncLoop.join();
+        }
+        return List.copyOf(checkpoints);
+    }
+
+    /** Returns the first checkpoint whose ID is at least {@code checkpointId}. */
+    Checkpoint waitForCheckpoint(long checkpointId) {
+        return await("checkpointId=" + checkpointId)
+                .atMost(FaultClusterFixture.TIMEOUT)
+                .pollInterval(Duration.ofMillis(5))
+                .until(
+                        () -> getCheckpoints().stream()
+                                .filter(checkpoint -> checkpoint.id() >= checkpointId)
+                                .findFirst(),
+                        Optional::isPresent)
+                .orElseThrow();
+    }
+
+    @Override
+    public void close() throws IOException {
+        thread.shutdownNow();
+        body.close();
+        syncLoop.join();
+    }
+
+    private void runSyncLoop(HttpClient client, Supplier<HttpRequest.Builder> requestFactory) {
+        while (!thread.isShutdown()) {
+            HttpRequest request = requestFactory
+                    .get()
+                    .POST(HttpRequest.BodyPublishers.ofString(model.createRequest()))
+                    .build();
+            try {
+                HttpResponse<InputStream> response = client.send(request, HttpResponse.BodyHandlers.ofInputStream());
+                body = response.body();
+                try (var input = new BufferedInputStream(body)) {
+                    assertThat(response.statusCode())
+                            .as("status of the sync stream")
+                            .isIn(200, 503);
+                    if (response.statusCode() == 200 && !thread.isShutdown()) {
+                        readLines(input);
+                    }
+                }
+            } catch (IOException | InterruptedException expected) {
+                // The node was stopped, or the client is closing.
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
+    }
+
+    /** Drops an unterminated last line, as the SDKs do. */
+    private void readLines(InputStream input) throws IOException {
+        var line = new ByteArrayOutputStream();
+        for (int next = input.read(); next >= 0; next = input.read()) {
+            line.write(next);
+            if (next == '\n') {
+                if (model.receiveLine(Json.decode(Bytes.wrap(line.toByteArray()), JsonNode.class))) {
+                    checkpoints.add(
+                            new Checkpoint(model.getCheckpointId(), model.getRows(), model.getOperationCount()));
+                }
+                line.reset();
+            }
+        }
+    }
+}

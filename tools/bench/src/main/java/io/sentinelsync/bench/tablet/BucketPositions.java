@@ -1,0 +1,210 @@
+package io.sentinelsync.bench.tablet;
+
+import io.sentinelsync.bench.check.Observation.BucketDelta;
+import io.sentinelsync.bench.check.ViolationException;
+import io.sentinelsync.bench.fleet.BucketName;
+import io.sentinelsync.bench.fleet.Keys;
+import io.sentinelsync.bench.workload.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an SDK keeps per bucket between connections: position and checksum. Rows are not stored; their versions go to the
+ * checker at each complete checkpoint. Not thread-safe.
+ */
+final class BucketPositions {
+    /** One bucket of the latest checkpoint. */
+    static final class Bucket {
+        private final int stream;
+        private final long ownerKey;
+        private long afterOpId;
+        private int checksum;
+        private int expectedChecksum;
+        private boolean isChecksumKnown = true;
+        private boolean isReset = true;
+        private LongList documentKeys = LongList.of();
+        private IntList versions = IntList.of();
+        private IntList rowSizes = IntList.of();
+
+        private Bucket(BucketName name) {
+            stream = name.stream();
+            ownerKey = name.ownerKey();
+        }
+
+        int getStream() {
+            return stream;
+        }
+
+        long getOwnerKey() {
+            return ownerKey;
+        }
+
+        void addRow(long documentKey, int version, int rowSize) {
+            if (versions.isEmpty()) {
+                documentKeys = new LongArrayList(2);
+                versions = new IntArrayList(2);
+                rowSizes = new IntArrayList(2);
+            }
+            documentKeys.add(documentKey);
+            versions.add(version);
+            rowSizes.add(rowSize);
+        }
+
+        void clearRows() {
+            takeDelta();
+            afterOpId = 0;
+            checksum = 0;
+            isChecksumKnown = true;
+            isReset = true;
+        }
+
+        private BucketDelta takeDelta() {
+            var delta = new BucketDelta(ownerKey, isReset, documentKeys, versions, rowSizes);
+            isReset = false;
+            documentKeys = LongList.of();
+            versions = IntList.of();
+            rowSizes = IntList.of();
+            return delta;
+        }
+    }
+
+    private final int streamCount;
+    private final Map<String, Bucket> buckets = new LinkedHashMap<>();
+    private boolean hasCheckpointLine;
+    private long checkpointId;
+    private long writeCheckpoint;
+    private int stream;
+
+    BucketPositions(int initialStream, int streamCount) {
+        this.stream = initialStream;
+        this.streamCount = streamCount;
+    }
+
+    /** Adds a bucket as if downloaded through {@code afterOpId}. The first checkpoint's checksum is not verified. */
+    void adoptBucket(BucketName name, long afterOpId) {
+        var bucket = new Bucket(name);
+        bucket.afterOpId = afterOpId;
+        bucket.isChecksumKnown = false;
+        bucket.isReset = false;
+        buckets.put(name.toString(), bucket);
+    }
+
+    /** Returns the {@code buckets} of a new connection's request. */
+    List<Map<String, String>> startConnection() {
+        hasCheckpointLine = false;
+        return buckets.entrySet().stream()
+                .filter(entry -> entry.getValue().afterOpId > 0)
+                .map(entry -> Map.of("name", entry.getKey(), "after", Long.toString(entry.getValue().afterOpId)))
+                .toList();
+    }
+
+    /** Applies a {@code checkpoint} line, for which {@code removedNames} is null, or a {@code checkpoint_diff}. */
+    void startCheckpoint(
+            long lastOpId, long newWriteCheckpoint, Map<String, Integer> checksums, @Nullable List<String> removedNames)
+            throws ViolationException {
+        if (removedNames == null) {
+            buckets.keySet().retainAll(checksums.keySet());
+            hasCheckpointLine = true;
+        } else {
+            checkHasCheckpointLine("checkpoint_diff");
+            removedNames.forEach(buckets::remove);
+        }
+        checkpointId = lastOpId;
+        writeCheckpoint = newWriteCheckpoint;
+        for (Map.Entry<String, Integer> entry : checksums.entrySet()) {
+            Bucket bucket = buckets.get(entry.getKey());
+            if (bucket == null) {
+                bucket = new Bucket(BucketName.parse(entry.getKey())
+                        .filter(name -> name.stream() < streamCount)
+                        .orElseThrow(() -> new ViolationException(
+                                Invariant.SLICE_ISOLATION,
+                                "The generated rules define no bucket named %s.".formatted(entry.getKey()))));
+                buckets.put(entry.getKey(), bucket);
+            }
+            bucket.expectedChecksum = entry.getValue();
+        }
+    }
+
+    private void checkHasCheckpointLine(String lineType) throws ViolationException {
+        if (!hasCheckpointLine) {
+            throw new ViolationException(
+                    Invariant.WHOLE_CHECKPOINTS,
+                    "A %s line preceded the connection's first checkpoint line.".formatted(lineType));
+        }
+    }
+
+    Bucket getBucket(String name) throws ViolationException {
+        Bucket bucket = buckets.get(name);
+        if (bucket == null) {
+            throw new ViolationException(
+                    Invariant.SLICE_ISOLATION,
+                    "Received data for bucket %s, which checkpointId=%d does not list.".formatted(name, checkpointId));
+        }
+        return bucket;
+    }
+
+    void addOperation(Bucket bucket, long opId, int checksum) throws ViolationException {
+        if (opId <= bucket.afterOpId || opId > checkpointId) {
+            throw new ViolationException(
+                    Invariant.EXACTLY_ONCE_IN_ORDER,
+                    "Bucket %s received opId=%d; expected one above after=%d and at most checkpointId=%d."
+                            .formatted(Keys.formatOwnerKey(bucket.ownerKey), opId, bucket.afterOpId, checkpointId));
+        }
+        bucket.afterOpId = opId;
+        bucket.checksum += checksum;
+    }
+
+    /** Validates the latest checkpoint and returns what each bucket received since the previous complete one. */
+    List<BucketDelta> completeCheckpoint() throws ViolationException {
+        checkHasCheckpointLine("checkpoint_complete");
+        List<BucketDelta> deltas = new ArrayList<>(buckets.size());
+        for (Map.Entry<String, Bucket> entry : buckets.entrySet()) {
+            Bucket bucket = entry.getValue();
+            if (bucket.isChecksumKnown && bucket.checksum != bucket.expectedChecksum) {
+                throw new ViolationException(
+                        Invariant.WHOLE_CHECKPOINTS,
+                        "Bucket %s has checksum=%d through opId=%d, but checkpointId=%d declares checksum=%d."
+                                .formatted(
+                                        entry.getKey(),
+                                        bucket.checksum,
+                                        bucket.afterOpId,
+                                        checkpointId,
+                                        bucket.expectedChecksum));
+            }
+            if (!deltas.isEmpty() && bucket.stream != stream) {
+                throw new ViolationException(
+                        Invariant.WHOLE_CHECKPOINTS,
+                        "checkpointId=%d mixes rule versions: %s.".formatted(checkpointId, buckets.keySet()));
+            }
+            stream = bucket.stream;
+            bucket.checksum = bucket.expectedChecksum;
+            bucket.isChecksumKnown = true;
+            bucket.afterOpId = bucket.afterOpId > 0 ? checkpointId : 0;
+            deltas.add(bucket.takeDelta());
+        }
+        return deltas;
+    }
+
+    List<String> getBucketNames() {
+        return List.copyOf(buckets.keySet());
+    }
+
+    long getCheckpointId() {
+        return checkpointId;
+    }
+
+    long getWriteCheckpoint() {
+        return writeCheckpoint;
+    }
+
+    int getStream() {
+        return stream;
+    }
+}
