@@ -157,7 +157,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static void printNodes(List<NodeView> nodes) {
         var table =
-                new TextTable("NODE", "ADDRESS", "ZONE", "ROLES", "STATE", "CLIENTS", "HEAP", "FREE DISK", "MAX LEVEL");
+                new TextTable("NODE", "ADDRESS", "ZONE", "ROLES", "STATE", "TABLETS", "HEAP", "FREE DISK", "MAX LEVEL");
         for (NodeView node : nodes) {
             NodeReport report = node.report();
             table.addRow(
