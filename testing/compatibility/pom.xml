@@ -65,6 +65,12 @@
     </dependency>
     <dependency>
       <groupId>io.sentinelsync</groupId>
+      <artifactId>sentinel-sync-ingest</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.sentinelsync</groupId>
       <artifactId>sentinel-sync-replicator</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexRecords;
@@ -164,6 +167,23 @@ class StoredEncodingTest {
                 List.of(
                         "appliedState " + state.toIndexChange(),
                         "stream " + Json.encode(stream).toUtf8()));
+    }
+
+    @Test
+    void encodesSameEventsInSpools() throws IOException {
+        Bytes data = Bytes.fromUtf8("{}");
+        List<ChangeEvent> events = List.of(
+                new ChangeEvent.SentinelChange(new ResumeToken(data), data),
+                new ChangeEvent.DocumentChange("jobs", parseKey("1"), data),
+                new ChangeEvent.DocumentChange("jobs", parseKey("2"), null),
+                new ChangeEvent.DocumentChange("parts", parseKey("3"), data, true),
+                new ChangeEvent.Discontinuity("drop", List.of("jobs")));
+        var writer = new BinaryWriter();
+        EventCodec.writeEvents(events, writer);
+
+        assertThat(EventCodec.readEvents(new BinaryReader(writer.toBytes()))).isEqualTo(events);
+        StoredSamples.assertLinesUnchanged(
+                "spool-events.txt", List.of(writer.toBytes().toString()));
     }
 
     @Test
