@@ -2,6 +2,7 @@ package io.sentinelsync.rpc;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Futures;
@@ -26,6 +27,7 @@ final class InboundConnection extends FrameHandler {
     record Server(
             MethodRegistry registry,
             Handshake handshake,
+            PeerActivity activity,
             RateLimitedLogger logger,
             FrameEncoder encoder,
             SendQueue.Budget sendBudget,
@@ -58,6 +60,7 @@ final class InboundConnection extends FrameHandler {
         }
         try {
             server.handshake().checkFeatureLevel(channel, peerGreeting);
+            server.activity().recordMessage(peerGreeting);
             serveRequest(channel, callId, server.registry().getRegistration(RpcMethod.WireId.readFrom(body)), body);
         } catch (ServiceException e) {
             // The sender of a one-way message, or an earlier release, would not report these failures by itself.
@@ -66,6 +69,11 @@ final class InboundConnection extends FrameHandler {
             }
             sendFailure(channel, callId, e);
         }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        server.activity().recordClose(peerGreeting);
     }
 
     @Override

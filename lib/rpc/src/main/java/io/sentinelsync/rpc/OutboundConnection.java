@@ -48,6 +48,7 @@ final class OutboundConnection extends FrameHandler {
     private final EventLoop eventLoop;
     private final Handshake handshake;
     private final PeerLocations locations;
+    private final PeerActivity activity;
     private final SendQueue sendQueue;
     private final Consumer<OutboundConnection> onClosed;
     private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
@@ -64,12 +65,14 @@ final class OutboundConnection extends FrameHandler {
             EventLoop eventLoop,
             Handshake handshake,
             PeerLocations locations,
+            PeerActivity activity,
             SendQueue sendQueue,
             Consumer<OutboundConnection> onClosed) {
         this.peer = peer;
         this.eventLoop = eventLoop;
         this.handshake = handshake;
         this.locations = locations;
+        this.activity = activity;
         this.sendQueue = sendQueue;
         this.onClosed = onClosed;
     }
@@ -170,6 +173,7 @@ final class OutboundConnection extends FrameHandler {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        activity.recordClose(peerGreeting);
         failConnection(new IOException("connection closed"));
     }
 
@@ -177,6 +181,7 @@ final class OutboundConnection extends FrameHandler {
     void handleFrame(Channel source, int type, long callId, BinaryReader body) {
         // A failed check closes the connection, so a node of an unsupported release counts as unreachable.
         handshake.checkFeatureLevel(source, peerGreeting);
+        activity.recordMessage(peerGreeting);
         PendingCall<?> call = pendingCalls.remove(callId);
         if (call != null) {
             call.completeCall(peer, type, body);

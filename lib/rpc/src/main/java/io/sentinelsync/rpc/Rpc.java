@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -41,6 +42,7 @@ public final class Rpc implements AutoCloseable {
     private final Map<TrafficClass, EventLoop> localLoops = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong();
     private final PeerLocations locations = new PeerLocations();
+    private final PeerActivity activity = new PeerActivity();
     private final Handshake handshake;
     private final EventLoopGroup eventLoops;
     private final @Nullable SslContext clientTls;
@@ -62,6 +64,7 @@ public final class Rpc implements AutoCloseable {
         var inbound = new InboundConnection.Server(
                 registry,
                 handshake,
+                activity,
                 new RateLimitedLogger(InboundConnection.class),
                 encoder,
                 sendBudget,
@@ -115,6 +118,14 @@ public final class Rpc implements AutoCloseable {
      */
     public boolean isDisconnected(Address peer) {
         return inboundConnectionCounts.getOrDefault(peer, 1) == 0;
+    }
+
+    /**
+     * Returns the {@link System#nanoTime} at which the last message of {@code peer} arrived, unless one of its connections
+     * has closed since.
+     */
+    public OptionalLong findReceivedAtNanos(Address peer) {
+        return activity.findReceivedAtNanos(peer);
     }
 
     /** Sets or replaces the handler of {@code method}. */
@@ -216,6 +227,7 @@ public final class Rpc implements AutoCloseable {
                     eventLoop,
                     handshake,
                     locations,
+                    activity,
                     new SendQueue(sendBudget),
                     closed -> connections.remove(route, closed));
             Futures.onCompletion(

@@ -58,6 +58,22 @@ class RpcTest {
     }
 
     @Test
+    void recordsArrivalOfRequestAndResponseUntilConnectionCloses() {
+        server.register(ECHO, CompletableFuture::completedFuture);
+        long startNanos = System.nanoTime();
+        callEcho(client, Bytes.EMPTY);
+
+        assertThat(server.findReceivedAtNanos(client.getAddress()).orElseThrow())
+                .isGreaterThan(startNanos);
+        assertThat(client.findReceivedAtNanos(server.getAddress()).orElseThrow())
+                .isGreaterThan(startNanos);
+
+        server.close();
+
+        await().until(() -> client.findReceivedAtNanos(server.getAddress()).isEmpty());
+    }
+
+    @Test
     void deliversMessagesInCallOrderLocallyAndRemotely() {
         for (Rpc caller : List.of(client, server)) {
             List<String> received = new CopyOnWriteArrayList<>();

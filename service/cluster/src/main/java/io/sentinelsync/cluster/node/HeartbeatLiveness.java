@@ -3,7 +3,6 @@ package io.sentinelsync.cluster.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -51,7 +50,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     private final ClusterSettings settings;
     private final Rpc rpc;
     private final ReplicatedMetadata metadata;
-    private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
+    private final Map<NodeId, PeerLiveness> peers = new ConcurrentHashMap<>();
     private final ScheduledFuture<?> timer;
     private long tickCount;
     private volatile boolean hasReceivedHeartbeat;
@@ -81,9 +80,9 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         if (nodeId.equals(settings.nodeId())) {
             return true;
         }
-        Peer peer = peers.get(nodeId);
+        PeerLiveness peer = peers.get(nodeId);
         return peer != null
-                ? peer.alive
+                ? peer.isAlive()
                 : metadata.getView()
                         .get(NodeRecord.TABLE.getKey(nodeId))
                         .filter(node -> !node.failed())
@@ -98,11 +97,11 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     }
 
     NodeHealth getHealth(NodeId nodeId) {
-        Peer peer = peers.get(nodeId);
+        PeerLiveness peer = peers.get(nodeId);
         if (peer == null) {
             return isAlive(nodeId) ? NodeHealth.STABLE : NodeHealth.UNREACHABLE;
         }
-        return peer.getHealth();
+        return peer.getHealth(settings.settleTime(), settings.replacementTimeout(), System.nanoTime());
     }
 
     @Override
@@ -128,45 +127,19 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         for (int offset = 0; offset < Math.min(nodes.size(), maxCount); offset++) {
             NodeRecord node = nodes.get(Math.floorMod(tickCount * maxCount + offset, nodes.size()));
             if (!node.id().equals(settings.nodeId())) {
-                Peer peer = peers.computeIfAbsent(node.id(), id -> new Peer(!node.failed()));
-                long sentNanos = System.nanoTime();
-                Futures.onCompletion(
-                        rpc.call(node.address(), HEARTBEAT, heartbeat, TIMEOUT),
-                        (accepted, failure) -> peer.recordOutcome(sentNanos, failure == null && accepted));
+                sendHeartbeatIfNeeded(node, heartbeat);
             }
         }
     }
 
-    private final class Peer {
-        private volatile boolean alive;
-
-        @GuardedBy("this")
-        private long lastSentNanos = System.nanoTime();
-
-        @GuardedBy("this")
-        private long changedNanos = System.nanoTime() - settings.settleTime().toNanos();
-
-        Peer(boolean alive) {
-            this.alive = alive;
-        }
-
-        /** The most recently sent heartbeat that has an outcome decides. */
-        synchronized void recordOutcome(long sentNanos, boolean answered) {
-            if (sentNanos - lastSentNanos >= 0) {
-                lastSentNanos = sentNanos;
-                changedNanos = answered == alive ? changedNanos : System.nanoTime();
-                alive = answered;
-            }
-        }
-
-        synchronized NodeHealth getHealth() {
-            long elapsedNanos = System.nanoTime() - changedNanos;
-            if (alive) {
-                return elapsedNanos >= settings.settleTime().toNanos() ? NodeHealth.STABLE : NodeHealth.SETTLING;
-            }
-            return elapsedNanos >= settings.replacementTimeout().toNanos()
-                    ? NodeHealth.TIMED_OUT
-                    : NodeHealth.UNREACHABLE;
-        }
+    private void sendHeartbeatIfNeeded(NodeRecord node, Heartbeat heartbeat) {
+        long nowNanos = System.nanoTime();
+        PeerLiveness peer = peers.computeIfAbsent(
+                node.id(), id -> new PeerLiveness(!node.failed(), settings.settleTime(), TIMEOUT, nowNanos));
+        peer.startHeartbeat(rpc.findReceivedAtNanos(node.address()), nowNanos)
+                .ifPresent(timeout -> Futures.onCompletion(
+                        rpc.call(node.address(), HEARTBEAT, heartbeat, timeout),
+                        (accepted, failure) ->
+                                peer.recordOutcome(nowNanos, failure == null && accepted, System.nanoTime())));
     }
 }
