@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Schedules tasks. An executor by itself stops repeating a task that throws, and reports nothing. */
 public final class PeriodicTasks {
@@ -28,15 +29,21 @@ public final class PeriodicTasks {
 
     /**
      * Like {@link #scheduleAtFixedRate}, at multiples of {@code period} on the monotonic clock. All such tasks of a thread
-     * then share one wake-up, which costs more than a short task does.
+     * then share one wake-up, which costs more than a short task does. Runs that a pause has missed are skipped.
      */
     @CanIgnoreReturnValue
     public static ScheduledFuture<?> scheduleAligned(
             ScheduledExecutorService executor, Runnable task, Duration period) {
         long periodNanos = period.toNanos();
+        var lastSlot = new AtomicLong(Long.MIN_VALUE);
         return scheduleAtFixedRate(
                 executor,
-                task,
+                () -> {
+                    long slot = Math.floorDiv(System.nanoTime(), periodNanos);
+                    if (lastSlot.getAndSet(slot) != slot) {
+                        task.run();
+                    }
+                },
                 alignDelay(System.nanoTime(), periodNanos, periodNanos),
                 periodNanos,
                 TimeUnit.NANOSECONDS);

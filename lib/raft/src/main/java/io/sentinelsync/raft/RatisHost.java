@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.NodeId;
@@ -58,6 +59,10 @@ final class RatisHost implements RaftHost {
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("raft-timer"));
 
+    /** The timer starts with the first log, because a node that is only a gateway usually has none. */
+    @GuardedBy("this")
+    private boolean isTicking;
+
     RatisHost(
             NodeId nodeId,
             Path directory,
@@ -76,8 +81,6 @@ final class RatisHost implements RaftHost {
                 new CopyOnWriteArrayList<>(),
                 new AtomicBoolean(true));
         registerHandlers(rpc::register);
-        PeriodicTasks.scheduleTask(
-                timer, () -> listOpenLogs().forEach(RatisLog::onTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /**
@@ -130,6 +133,15 @@ final class RatisHost implements RaftHost {
                 members,
                 context.self());
         var group = new GroupContext(context, groupId, new LogDirectory(directory, groupId), stateMachine);
+        if (!isTicking) {
+            isTicking = true;
+            PeriodicTasks.scheduleTask(
+                    timer,
+                    () -> listOpenLogs().forEach(RatisLog::onTick),
+                    TICK_MILLIS,
+                    TICK_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        }
         try {
             var log = new RatisLog(group, members, founding);
             logs.put(groupId, log);

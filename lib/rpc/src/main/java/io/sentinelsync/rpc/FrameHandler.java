@@ -7,18 +7,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
-import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
-import java.io.IOException;
 import java.util.function.Consumer;
 
 /**
- * Framing and keepalive for both ends of a connection. A frame is: length, version, type, call ID, body. The body of a
+ * Framing for both ends of a connection. A frame is: length, version, type, call ID, body. The body of a
  * KEEPALIVE frame is empty or a {@link Greeting}. {@link FrameCompression} defines one more type.
  */
 abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
@@ -32,10 +27,6 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
     static final int FORMAT_VERSION = 1;
     static final int MAX_FRAME_BYTES = 256 << 20;
-    private static final int KEEPALIVE_SECONDS = 2;
-
-    /** Closes a connection that a partition left silent, because TCP's retransmission backoff outlasts the partition. */
-    private static final int READ_TIMEOUT_SECONDS = FailureTimeouts.scaleCount(5);
 
     abstract void handleFrame(Channel channel, int type, long callId, BinaryReader body);
 
@@ -46,7 +37,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     final void attachTo(Channel channel) {
         Transports.disablePacing(channel);
         channel.pipeline()
-                .addFirst(new IdleStateHandler(READ_TIMEOUT_SECONDS, KEEPALIVE_SECONDS, 0))
+                .addFirst(new KeepaliveHandler())
                 .addLast(
                         new FlushConsolidationHandler(
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
@@ -80,17 +71,6 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
             handleFrame(channel, type, callId, reader);
         } else if (reader.hasRemaining()) {
             handleGreeting(channel, Greeting.readFrom(reader));
-        }
-    }
-
-    @Override
-    public final void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent idle) {
-            if (idle.state() == IdleState.WRITER_IDLE) {
-                Futures.ignoreResult(context.writeAndFlush(encodeFrame(KEEPALIVE, ONE_WAY_CALL_ID, writer -> {})));
-            } else {
-                exceptionCaught(context, new IOException("no data for %d s".formatted(READ_TIMEOUT_SECONDS)));
-            }
         }
     }
 

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContext;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.MemoryBudget;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import java.net.InetAddress;
@@ -45,6 +46,7 @@ public final class Rpc implements AutoCloseable {
     private final PeerActivity activity = new PeerActivity();
     private final Handshake handshake;
     private final EventLoopGroup eventLoops;
+    private final EventLoop controlLoop;
     private final @Nullable SslContext clientTls;
     private final Dialer dialer;
     private final Address address;
@@ -60,6 +62,7 @@ public final class Rpc implements AutoCloseable {
         SslContext serverTls = tls == null ? null : tls.createServerContext();
         clientTls = tls == null ? null : tls.createClientContext();
         eventLoops = Transports.createEventLoops("io", settings.threadCount());
+        controlLoop = eventLoops.next();
         handshake = new Handshake(settings);
         var inbound = new InboundConnection.Server(
                 registry,
@@ -99,6 +102,14 @@ public final class Rpc implements AutoCloseable {
 
     public EventLoopGroup getEventLoops() {
         return eventLoops;
+    }
+
+    /**
+     * Returns the event loop that sends the control messages. Periodic tasks belong on it, with {@link
+     * PeriodicTasks#scheduleAligned}: they then share one wake-up, and their messages to one peer share one write.
+     */
+    public EventLoop getControlLoop() {
+        return controlLoop;
     }
 
     /** Counts the messages that this node sends from now on in {@code meterRegistry}. */
@@ -187,7 +198,11 @@ public final class Rpc implements AutoCloseable {
     }
 
     private EventLoop getLocalLoop(RpcMethod<?, ?> method) {
-        return localLoops.computeIfAbsent(method.trafficClass(), trafficClass -> eventLoops.next());
+        return localLoops.computeIfAbsent(method.trafficClass(), this::selectLoop);
+    }
+
+    private EventLoop selectLoop(TrafficClass trafficClass) {
+        return trafficClass == TrafficClass.CONTROL ? controlLoop : eventLoops.next();
     }
 
     private <Q, R> void callLocally(
@@ -221,7 +236,7 @@ public final class Rpc implements AutoCloseable {
 
     private OutboundConnection getConnection(Address peer, RpcMethod<?, ?> method) {
         return connections.computeIfAbsent(new Route(peer, method.trafficClass()), route -> {
-            EventLoop eventLoop = eventLoops.next();
+            EventLoop eventLoop = selectLoop(route.trafficClass());
             var connection = new OutboundConnection(
                     peer,
                     eventLoop,

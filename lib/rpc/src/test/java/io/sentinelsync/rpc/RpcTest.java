@@ -7,10 +7,14 @@ import static org.awaitility.Awaitility.await;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
+import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -119,6 +123,23 @@ class RpcTest {
                             .join())
                     .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT));
         }
+    }
+
+    @Test
+    void closesSilentConnectionAndKeepsIdleOneOpen() throws IOException {
+        var delayedResponse = new CompletableFuture<Bytes>();
+        server.register(ECHO, request -> delayedResponse);
+        CompletableFuture<Bytes> idleCall = client.call(server.getAddress(), ECHO, Bytes.EMPTY, TIMEOUT);
+        await().pollDelay(Duration.ofSeconds(1)).until(() -> delayedResponse.getNumberOfDependents() > 0);
+
+        try (var silentServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var silentAddress = new Address("127.0.0.1", silentServer.getLocalPort());
+            assertThatThrownBy(client.call(silentAddress, ECHO, Bytes.EMPTY, TIMEOUT)::join)
+                    .hasMessageContaining("no data for 5000 ms");
+        }
+
+        delayedResponse.complete(Bytes.EMPTY);
+        assertThat(idleCall.join()).isEqualTo(Bytes.EMPTY);
     }
 
     @Test

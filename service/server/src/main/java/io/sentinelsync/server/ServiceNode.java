@@ -46,11 +46,11 @@ import io.sentinelsync.storage.service.StorageClient;
 import io.sentinelsync.storage.service.StorageService;
 import io.sentinelsync.stream.feed.FeedClient;
 import io.sentinelsync.stream.feed.FeedServer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,12 +103,10 @@ public final class ServiceNode implements AutoCloseable {
         TraceLog trace = member.getTraceLog();
         RaftHost raftHost = member.getRaftHost();
         String database = config.source().database();
-        Future<?> compactionLimit = PeriodicTasks.scheduleTask(
-                rpc.getEventLoops(),
+        Future<?> compactionLimit = PeriodicTasks.scheduleAligned(
+                rpc.getControlLoop(),
                 () -> rocks.limitCompactions(member.getDiskBudget().getSpareBytes()),
-                0,
-                200,
-                TimeUnit.MILLISECONDS);
+                Duration.ofMillis(200));
         addService(() -> compactionLimit.cancel(false));
         FeedClient feeds = addService(FeedClient.start(cluster, raftHost, meters, trace));
         SentinelService sentinel = addService(SentinelService.start(

@@ -11,14 +11,14 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Keeps this node's supported level in its record and, on the coordinator, raises the cluster's level. */
 final class FeatureLevelController implements AutoCloseable {
-    private static final long INTERVAL_MILLIS = 500;
+    private static final Duration INTERVAL = Duration.ofMillis(500);
 
     private final ClusterClient cluster;
     private final EventLog events;
@@ -28,8 +28,7 @@ final class FeatureLevelController implements AutoCloseable {
     FeatureLevelController(ClusterClient cluster, EventLog events) {
         this.cluster = cluster;
         this.events = events;
-        timer = PeriodicTasks.scheduleTask(
-                cluster.rpc().getEventLoops(), this::runStep, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleAligned(cluster.rpc().getControlLoop(), this::runStep, INTERVAL);
     }
 
     /** Adds the due change, if there is one, to {@code changes}. Returns whether it raises the cluster's level. */

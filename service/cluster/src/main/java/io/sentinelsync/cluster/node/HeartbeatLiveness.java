@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Calls the other nodes in turn, a bounded number per tick, so the interval grows with the cluster. No failover waits for
@@ -43,7 +42,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
                     reader -> new Heartbeat(reader.readLong(), reader.readString(), reader.readBoolean())),
             RpcMethod.ACKNOWLEDGEMENT);
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(450);
-    private static final long TICK_MILLIS = 100;
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_HEARTBEATS_PER_TICK = 20;
     private static final int MAX_HEARTBEATS_FROM_GATEWAY_PER_TICK = 3;
 
@@ -59,8 +58,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         this.settings = settings;
         this.rpc = rpc;
         this.metadata = metadata;
-        timer = PeriodicTasks.scheduleTask(
-                rpc.getEventLoops(), this::sendHeartbeats, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendHeartbeats, TICK_INTERVAL);
         rpc.register(HEARTBEAT, heartbeat -> {
             hasReceivedHeartbeat = true;
             long clusterId = metadata.getClusterId();

@@ -113,9 +113,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                 SentinelMethods.HEARTBEAT,
                 request -> CompletableFuture.completedFuture(writer.isHealthy() && isSourceUsable()));
         subscription = metadata.subscribe(this::updateCandidates);
-        long intervalNanos = settings.heartbeatInterval().toNanos();
-        heartbeatTask = PeriodicTasks.scheduleTask(
-                rpc.getEventLoops(), this::sendHeartbeats, intervalNanos, intervalNanos, NANOSECONDS);
+        heartbeatTask =
+                PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendHeartbeats, settings.heartbeatInterval());
         probe = new SourceProbe(metadata, events, guard, database, this);
     }
 
@@ -287,7 +286,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
             }
         });
         if (stamp instanceof Stamp.CheckpointRequest && hasStandby()) {
-            scheduleStandby(stamp);
+            scheduleStandby(stamp, acknowledgement);
         }
     }
 
@@ -299,16 +298,17 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                 && SentinelEpoch.readFrom(metadata).installed();
     }
 
-    private void scheduleStandby(Stamp stamp) {
+    private void scheduleStandby(Stamp stamp, CompletableFuture<?> acknowledgement) {
         Runnable submitIfOverdue = () -> applyToRouter(state -> state.selectStandby(stamp))
                 .ifPresent(overdue -> Futures.ignoreResult(cluster.callNodeOrSelf(
                         overdue.writer(), SentinelMethods.SUBMIT_OVERDUE, overdue.stamps(), SUBMIT_TIMEOUT)));
         try {
-            PeriodicTasks.scheduleOnce(
-                    cluster.rpc().getEventLoops(),
+            ScheduledFuture<?> timer = PeriodicTasks.scheduleOnce(
+                    cluster.rpc().getControlLoop(),
                     submitIfOverdue,
                     applyToRouter(WriterRouter::getOverdueNanos),
                     NANOSECONDS);
+            Futures.onSuccess(acknowledgement, unused -> timer.cancel(false));
         } catch (RejectedExecutionException e) {
             // The node is stopping.
         }

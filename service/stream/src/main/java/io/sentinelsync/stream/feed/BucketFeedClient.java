@@ -106,7 +106,7 @@ final class BucketFeedClient implements BucketFeed {
         this.stageTimer = stageTimer;
         filter = new BucketFilter(streamId, this::scheduleUpdate);
         timer = PeriodicTasks.scheduleAligned(
-                rpc.getEventLoops(), () -> executor.execute(this::handleTick), FeedProtocol.HEARTBEAT_INTERVAL);
+                rpc.getControlLoop(), () -> executor.execute(this::handleTick), FeedProtocol.HEARTBEAT_INTERVAL);
         executor.execute(this::handleTick);
     }
 

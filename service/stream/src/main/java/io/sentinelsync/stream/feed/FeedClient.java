@@ -16,6 +16,7 @@ import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 
 /** Implements {@link Feeds} over RPC. */
 public final class FeedClient implements Feeds, AutoCloseable {
-    private static final long REPORT_INTERVAL_MILLIS = 500;
+    private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
 
     /** An unchanged report is repeated for members that have restarted since. */
     private static final int INTERVALS_PER_REPEATED_REPORT = 4;
@@ -68,12 +68,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
             receivers.getOrDefault(push.subscriptionId(), unused -> {}).accept(push);
             return CompletableFuture.completedFuture(true);
         }));
-        timer = PeriodicTasks.scheduleTask(
-                rpc.getEventLoops(),
-                this::sendReports,
-                REPORT_INTERVAL_MILLIS,
-                REPORT_INTERVAL_MILLIS,
-                TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendReports, REPORT_INTERVAL);
     }
 
     public static FeedClient start(ClusterClient cluster, RaftHost raftHost, MeterRegistry meters, TraceLog trace) {

@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -82,9 +81,8 @@ public final class FeedServer implements AutoCloseable {
         rpc.register(
                 FeedProtocol.UPDATE,
                 update -> getPublisher(update.streamId()).getFanOut().updateSubscription(update));
-        long intervalMillis = FeedProtocol.HEARTBEAT_INTERVAL.toMillis() / RELEASES_PER_TICK;
-        timer = PeriodicTasks.scheduleTask(
-                rpc.getEventLoops(), this::handleTimer, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+        timer = PeriodicTasks.scheduleAligned(
+                rpc.getControlLoop(), this::handleTimer, FeedProtocol.HEARTBEAT_INTERVAL.dividedBy(RELEASES_PER_TICK));
     }
 
     /** Divides its budget by the number of streams in the cluster, all of which each storage node reads. */

@@ -35,7 +35,7 @@ final class PartitionFeedClient implements PartitionFeed {
     private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);
     private static final Backoff READ_BACKOFF = Backoff.createExponential(scaleMillis(700), 2, scaleMillis(11_200));
 
-    private static final long SELECTION_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final Duration SELECTION_INTERVAL = Duration.ofMillis(500);
     private static final Backoff PROBE_BACKOFF =
             Backoff.createLinear(scaleMillis(150), scaleMillis(150), scaleMillis(750));
 
@@ -52,6 +52,7 @@ final class PartitionFeedClient implements PartitionFeed {
     private final AtomicLong seenIndex;
     private final PartitionListener listener;
     private final EventLoop eventLoop;
+    private final Future<?> selectionTimer;
     private final PartitionMemberSelector selector;
     private final PartitionFeedPacer pacer = new PartitionFeedPacer(System.nanoTime());
     private final Set<Address> purgedMembers = new HashSet<>();
@@ -60,7 +61,6 @@ final class PartitionFeedClient implements PartitionFeed {
     private LogPosition position;
     private long firstPurgeNanos;
     private CompletableFuture<Optional<Address>> selection = new CompletableFuture<>();
-    private long selectedAtNanos;
     private @Nullable PacedRead pacedRead;
 
     /** Grows with each recent timeout, so that a slow link can deliver a large batch. */
@@ -88,7 +88,8 @@ final class PartitionFeedClient implements PartitionFeed {
         this.seenIndex = seenIndex;
         this.listener = listener;
         this.selector = new PartitionMemberSelector(rpc.getAddress());
-        this.eventLoop = rpc.getEventLoops().next();
+        this.eventLoop = rpc.getControlLoop();
+        selectionTimer = PeriodicTasks.scheduleAligned(eventLoop, this::repeatSelection, SELECTION_INTERVAL);
         eventLoop.execute(this::selectMember);
     }
 
@@ -105,6 +106,7 @@ final class PartitionFeedClient implements PartitionFeed {
     @Override
     public void close() {
         isClosed = true;
+        selectionTimer.cancel(false);
     }
 
     private void selectMember() {
@@ -121,7 +123,6 @@ final class PartitionFeedClient implements PartitionFeed {
     }
 
     private void startSelection() {
-        selectedAtNanos = System.nanoTime();
         LogPosition probedPosition = position;
         selection = locator.probeMembers(streamId, probeTimeout)
                 .thenApplyAsync(
@@ -159,7 +160,10 @@ final class PartitionFeedClient implements PartitionFeed {
     /** Reads from the latest selection, or from {@code member} while the next selection is in progress. */
     private void continueReading(Address member) {
         readBatch(selection.getNow(Optional.empty()).orElse(member));
-        if (selection.isDone() && System.nanoTime() - selectedAtNanos >= SELECTION_INTERVAL_NANOS) {
+    }
+
+    private void repeatSelection() {
+        if (selection.isDone()) {
             startSelection();
         }
     }
@@ -267,7 +271,7 @@ final class PartitionFeedClient implements PartitionFeed {
 
     private @Nullable Void failFeed(Throwable failure) {
         if (!isClosed) {
-            isClosed = true;
+            close();
             listener.onFailure(ServiceException.from(failure));
         }
         return null;
