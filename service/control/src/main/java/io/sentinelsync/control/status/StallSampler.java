@@ -25,13 +25,13 @@ import java.util.stream.Stream;
 
 /**
  * Adds to the trace the intervals in which this process or its machine was stalled, with their cause. Its thread wakes
- * 200 times a second, so it runs only while somebody reads the trace. Without Linux's proc file system, every stall
+ * 50 times a second, so it runs only while somebody reads the trace. Without Linux's proc file system, every stall
  * except the collector's counts as the host's. Thread-safe.
  */
 public final class StallSampler {
-    private static final long SLEEP_NANOS = MILLISECONDS.toNanos(5);
+    private static final long SLEEP_NANOS = MILLISECONDS.toNanos(20);
     private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(3);
-    private static final long COUNTER_PERIOD_NANOS = MILLISECONDS.toNanos(50);
+    private static final long COUNTER_PERIOD_NANOS = MILLISECONDS.toNanos(100);
     private static final long THREAD_LISTING_PERIOD_NANOS = SECONDS.toNanos(30);
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final Pattern PRESSURE_TOTAL = Pattern.compile("total=(\\d+)");
@@ -92,7 +92,7 @@ public final class StallSampler {
         return isRunning;
     }
 
-    /** Records each late wake-up of this thread during one counter period, and returns the time of the last wake-up. */
+    /** Records the first collection or late wake-up of one counter period, and returns the time of the last wake-up. */
     private long samplePauses(long startNanos) {
         long collectorMillis = sumCollectorMillis();
         long runQueueNanos = readRunQueueNanos();
@@ -102,11 +102,18 @@ public final class StallSampler {
             long nowNanos = System.nanoTime();
             long lateNanos = nowNanos - wokeAtNanos - SLEEP_NANOS;
             wokeAtNanos = nowNanos;
+            long collectionNanos = MILLISECONDS.toNanos(sumCollectorMillis() - collectorMillis);
+            if (collectionNanos > 0) {
+                // A collection that did not delay the wake-up ran at an unknown time of the sleep; assume its middle.
+                long endNanos = lateNanos >= MIN_STALL_NANOS
+                        ? nowNanos
+                        : nowNanos - Math.max(0, SLEEP_NANOS - collectionNanos) / 2;
+                trace.recordEvent(TracePoint.COLLECTOR, 0, Math.max(collectionNanos, lateNanos), endNanos);
+                break;
+            }
             if (lateNanos >= MIN_STALL_NANOS) {
-                boolean hasCollected = sumCollectorMillis() > collectorMillis;
                 boolean hasQueued = 2 * (readRunQueueNanos() - runQueueNanos) >= lateNanos;
-                TracePoint otherCause = hasQueued ? TracePoint.RUN_QUEUE : TracePoint.HOST;
-                trace.recordEvent(hasCollected ? TracePoint.COLLECTOR : otherCause, 0, lateNanos, nowNanos);
+                trace.recordEvent(hasQueued ? TracePoint.RUN_QUEUE : TracePoint.HOST, 0, lateNanos, nowNanos);
                 break;
             }
         }

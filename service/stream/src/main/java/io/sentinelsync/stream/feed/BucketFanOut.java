@@ -36,7 +36,7 @@ import java.util.function.Predicate;
  * methods that are not private are thread-safe and only signal that thread.
  */
 final class BucketFanOut implements AutoCloseable {
-    private static final int LEASE_TICKS = FailureTimeouts.scaleCount(30);
+    private static final int LEASE_TICKS = FailureTimeouts.scaleCount(35);
 
     /** A gateway that is further behind reads current state from storage instead of replaying history. */
     private static final int MAX_BACKLOG_ENTRIES = 10_000;

@@ -39,7 +39,7 @@ final class BucketFeedClient implements BucketFeed {
 
     private static final long LIVE_TIMEOUT_NANOS =
             FailureTimeouts.scaleMillis(3000).toNanos();
-    private static final long RENEWAL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long RENEWAL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
     /** One subscription on one member. */
