@@ -3,6 +3,7 @@ package io.sentinelsync.rpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Futures;
@@ -11,6 +12,7 @@ import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,7 @@ final class InboundConnection extends FrameHandler {
     record Server(
             MethodRegistry registry,
             Handshake handshake,
-            PeerActivity activity,
+            Function<Address, PeerActivity> activityLookup,
             RateLimitedLogger logger,
             FrameEncoder encoder,
             SendQueue.Budget sendBudget,
@@ -38,6 +40,9 @@ final class InboundConnection extends FrameHandler {
     private boolean hasReceivedFrame;
     private @Nullable Greeting peerGreeting;
 
+    /** Belongs to no peer until the greeting, which a release of feature level 1 does not send. */
+    private PeerActivity activity = new PeerActivity();
+
     InboundConnection(Server server) {
         this.server = server;
         this.sendQueue = new SendQueue(server.sendBudget());
@@ -47,6 +52,7 @@ final class InboundConnection extends FrameHandler {
     void handleGreeting(Channel channel, Greeting greeting) {
         if (!hasReceivedFrame) {
             peerGreeting = greeting;
+            activity = server.activityLookup().apply(greeting.advertisedAddress());
             reportFirstFrame(channel);
             Futures.ignoreResult(
                     channel.writeAndFlush(encodeGreeting(server.handshake().createGreeting(channel))));
@@ -60,7 +66,7 @@ final class InboundConnection extends FrameHandler {
         }
         try {
             server.handshake().checkFeatureLevel(channel, peerGreeting);
-            server.activity().recordMessage(peerGreeting);
+            activity.recordMessage();
             serveRequest(channel, callId, server.registry().getRegistration(RpcMethod.WireId.readFrom(body)), body);
         } catch (ServiceException e) {
             // The sender of a one-way message, or an earlier release, would not report these failures by itself.
@@ -73,7 +79,7 @@ final class InboundConnection extends FrameHandler {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        server.activity().recordClose(peerGreeting);
+        activity.recordClose();
     }
 
     @Override

@@ -173,7 +173,7 @@ final class OutboundConnection extends FrameHandler {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        activity.recordClose(peerGreeting);
+        activity.recordClose();
         failConnection(new IOException("connection closed"));
     }
 
@@ -181,7 +181,7 @@ final class OutboundConnection extends FrameHandler {
     void handleFrame(Channel source, int type, long callId, BinaryReader body) {
         // A failed check closes the connection, so a node of an unsupported release counts as unreachable.
         handshake.checkFeatureLevel(source, peerGreeting);
-        activity.recordMessage(peerGreeting);
+        activity.recordMessage();
         PendingCall<?> call = pendingCalls.remove(callId);
         if (call != null) {
             call.completeCall(peer, type, body);

@@ -43,7 +43,7 @@ public final class Rpc implements AutoCloseable {
     private final Map<TrafficClass, EventLoop> localLoops = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong();
     private final PeerLocations locations = new PeerLocations();
-    private final PeerActivity activity = new PeerActivity();
+    private final Map<Address, PeerActivity> activities = new ConcurrentHashMap<>();
     private final Handshake handshake;
     private final EventLoopGroup eventLoops;
     private final EventLoop controlLoop;
@@ -67,7 +67,7 @@ public final class Rpc implements AutoCloseable {
         var inbound = new InboundConnection.Server(
                 registry,
                 handshake,
-                activity,
+                this::getActivity,
                 new RateLimitedLogger(InboundConnection.class),
                 encoder,
                 sendBudget,
@@ -136,7 +136,7 @@ public final class Rpc implements AutoCloseable {
      * has closed since.
      */
     public OptionalLong findReceivedAtNanos(Address peer) {
-        return activity.findReceivedAtNanos(peer);
+        return getActivity(peer).findReceivedAtNanos();
     }
 
     /** Sets or replaces the handler of {@code method}. */
@@ -197,6 +197,10 @@ public final class Rpc implements AutoCloseable {
                         .formatted(method.name(), peer, timeout.toMillis()));
     }
 
+    private PeerActivity getActivity(Address peer) {
+        return activities.computeIfAbsent(peer, unused -> new PeerActivity());
+    }
+
     private EventLoop getLocalLoop(RpcMethod<?, ?> method) {
         return localLoops.computeIfAbsent(method.trafficClass(), this::selectLoop);
     }
@@ -242,7 +246,7 @@ public final class Rpc implements AutoCloseable {
                     eventLoop,
                     handshake,
                     locations,
-                    activity,
+                    getActivity(peer),
                     new SendQueue(sendBudget),
                     closed -> connections.remove(route, closed));
             Futures.onCompletion(

@@ -44,7 +44,7 @@ class FrameEncoderTest {
         new InboundConnection(new InboundConnection.Server(
                         registry,
                         new Handshake(RpcSettings.forLoopback(0)),
-                        new PeerActivity(),
+                        peer -> new PeerActivity(),
                         new RateLimitedLogger(InboundConnection.class),
                         encoder,
                         new SendQueue.Budget(1 << 20),
