@@ -21,7 +21,8 @@ class LauncherTest {
 
     @Test
     void nodeCommitsItsHeapUpToFourGibibytes() throws IOException {
-        assertThat(listOptions("-Xmx10g", "node", "--config", "node.yaml")).contains(FOUR_GIBIBYTES);
+        assertThat(listOptions("-Xmx10g", "node", "--config", "node.yaml"))
+                .contains(FOUR_GIBIBYTES, "-XX:GCTimeRatio=1");
         assertThat(listOptions("-Xmx3g", "node", "--config=node.yaml")).contains("-XX:InitialHeapSize=" + (3L << 30));
     }
 

@@ -319,7 +319,10 @@ public final class LayoutBenchmark {
 
     private byte[] generateRandomBytes() {
         byte[] bytes = new byte[32 << 20];
-        random.nextBytes(bytes);
+        for (int index = 0; index < bytes.length; index++) {
+            // A row that starts with 0xFF must have a valid RowHeader.
+            bytes[index] = (byte) random.nextInt(0xFF);
+        }
         return bytes;
     }
 

@@ -81,7 +81,8 @@ final class Environment implements AutoCloseable {
             nodeOptions.addAll(List.of(
                     "-Xms%dm".formatted(Math.min(4096, Math.round(nodeMib * HEAP_SHARE))),
                     "-XX:+AlwaysPreTouch",
-                    "-XX:MinHeapFreeRatio=0"));
+                    "-XX:MinHeapFreeRatio=0",
+                    "-XX:GCTimeRatio=1"));
         }
         nodeOptions.addAll(settings.nodeJvmOptions);
         List<String> sourceOptions = List.of(
