@@ -47,6 +47,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <integration.forkCount>1</integration.forkCount>
+    <!-- For the tests' JVMs; bin/jvm.options has the reason. -->
+    <argLine>-Djdk.util.jar.version=21</argLine>
   </properties>
 
   <dependencyManagement>

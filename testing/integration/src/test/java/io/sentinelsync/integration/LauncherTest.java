@@ -3,12 +3,16 @@ package io.sentinelsync.integration;
 import static io.sentinelsync.integration.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import java.io.File;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +37,27 @@ class LauncherTest {
                 .doesNotContain("-XX:MinHeapFreeRatio=0");
         assertThat(listOptions("-Xmx10g", "node", "add", "--config", "node.yaml"))
                 .doesNotContain(FOUR_GIBIBYTES);
+    }
+
+    @Test
+    void newerJavaDoesNotLoadZstdClassesThatFindFunctionsOfRocksDb() throws IOException, URISyntaxException {
+        String binding = "com/github/luben/zstd/ZstdBinding.class";
+        String version = Files.readAllLines(Path.of("..", "..", "bin", "jvm.options")).stream()
+                .filter(option -> option.startsWith("-Djdk.util.jar.version="))
+                .map(option -> option.substring(option.indexOf('=') + 1))
+                .findFirst()
+                .orElse("25");
+
+        assertThat(hasZstdEntry(binding, "25")).isTrue();
+        assertThat(hasZstdEntry(binding, version)).isFalse();
+    }
+
+    private static boolean hasZstdEntry(String name, String javaVersion) throws IOException, URISyntaxException {
+        var file = new File(
+                Zstd.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        try (var jar = new JarFile(file, false, JarFile.OPEN_READ, Runtime.Version.parse(javaVersion))) {
+            return jar.getEntry(name) != null;
+        }
     }
 
     private List<String> listOptions(String javaOptions, String... arguments) throws IOException {
