@@ -58,6 +58,7 @@ public final class StreamProtocol {
     private ResourceLimits limits;
     private long checkpointLowerBound;
     private long ruleSetCounter;
+    private long currentEpoch;
     private boolean hasPublishedOwnBarrier;
     private @Nullable Reason suspension;
     private boolean areScansPaused;
@@ -250,6 +251,11 @@ public final class StreamProtocol {
         ruleSetCounter = Math.max(ruleSetCounter, counter);
     }
 
+    /** Reports the sentinel's epoch in the metadata. A position in an earlier one always ends in a re-snapshot. */
+    public void observeEpoch(long epoch) {
+        currentEpoch = epoch;
+    }
+
     /** Stops reading the source for {@code reason}, or continues from the position if it is null. */
     public void setSuspension(@Nullable Reason reason) {
         suspension = reason;
@@ -429,8 +435,9 @@ public final class StreamProtocol {
     }
 
     private void rejectCursor(ServiceException cause, long nowNanos) {
-        ServiceException failure = effects.rejectCursor(position.getLastSentinel(), cause);
-        if (failure == null) {
+        SentinelId last = position.getLastSentinel();
+        ServiceException failure = effects.rejectCursor(last, cause);
+        if (failure == null || (last != null && last.epoch() < currentEpoch)) {
             handleLostPosition(cause, nowNanos);
         } else {
             recordCursorFailure(failure, nowNanos);

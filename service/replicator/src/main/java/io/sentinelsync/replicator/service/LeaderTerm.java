@@ -26,6 +26,7 @@ import io.sentinelsync.replicator.log.StorageStallDetector;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.service.ReplicatorRpc.MemberProbe;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.StreamFence;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -227,6 +228,7 @@ final class LeaderTerm implements AutoCloseable {
         OptionalLong recoveryLowerBoundId = recoveryFence.findLowerBoundId();
         current.callProtocol((protocol, nowNanos) -> {
             protocol.observeRuleSet(Math.max(lowerBound, recoveryLowerBoundId.orElse(0)), 0);
+            protocol.observeEpoch(SentinelEpoch.readFrom(metadata).epoch());
             protocol.setCheckpointsPaused(recoveryLowerBoundId.isEmpty());
             protocol.setSuspension(context.sentinel()
                     .findRefusal()

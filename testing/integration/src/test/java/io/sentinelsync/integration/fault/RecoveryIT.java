@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.admin.AdminClient;
+import io.sentinelsync.admin.AdminMessages.Takeover;
 import io.sentinelsync.bench.fault.DiskFaults;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.NodeId;
@@ -68,6 +69,22 @@ class RecoveryIT extends FaultClusterFixture {
         assertThat(requestCheckpoint(RULE_SET, USER_ID).join().body()).contains("SNAPSHOT_IN_PROGRESS");
         simulator.clearFaults();
         confirmEdit();
+    }
+
+    @Test
+    void stopsWaitingForSpoolOnceEpochOfPositionHasEnded() {
+        List<NodeId> stopped = listNodes().subList(0, 1);
+        stopped.forEach(cluster::killNode);
+        confirmEdit();
+        simulator.injectFault(new Fault.InvalidateStream(ALL_STREAMS));
+        waitForStream(stream -> stream.path("reasonCode").asText().equals("SPOOL_AWAITED"));
+
+        cluster.getAdmin().takeOverSource(new Takeover(true));
+
+        confirmEdit();
+        assertThat(countResnapshots()).isPositive();
+        startNodes(stopped);
+        cluster.waitUntilServing(TIMEOUT);
     }
 
     @Test
