@@ -70,7 +70,8 @@ final class DataLossGuard {
                             .toList();
                     SentinelEpoch epoch = SentinelEpoch.readFrom(metadataView);
                     // The writer calls this method again once it has ended the installed epoch.
-                    if (epoch.installed() || added.isEmpty() || !metadataView.isEnabled(FeatureLevel.LEVEL_3)) {
+                    // A leader of a release before level 4 would lift its fence and leave the baseline behind.
+                    if (epoch.installed() || added.isEmpty() || !metadataView.isEnabled(FeatureLevel.LEVEL_4)) {
                         return;
                     }
                     for (StreamId streamId : added) {
