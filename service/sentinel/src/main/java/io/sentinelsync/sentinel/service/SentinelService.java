@@ -206,6 +206,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     public void checkOwnership() {
         if (store.isReachable() && (!hasEpoch() || guard.findRefusal().isPresent())) {
             guard.refreshState();
+            probe.awaitDecision();
         }
         guard.throwIfRefused();
     }

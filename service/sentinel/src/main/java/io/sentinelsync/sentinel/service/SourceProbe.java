@@ -3,6 +3,7 @@ package io.sentinelsync.sentinel.service;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.DaemonThreads;
@@ -66,6 +67,16 @@ final class SourceProbe implements AutoCloseable {
         completeStartupIfDecided();
         executor.execute(this::runProbe);
         startup.completeOnTimeout(false, START_TIMEOUT.toMillis(), MILLISECONDS).join();
+    }
+
+    /** Verifies an address that is not recorded. A new cluster's election can replace a founder's address after its start. Blocks. */
+    void awaitDecision() {
+        Stopwatch elapsed = Stopwatch.createStarted();
+        while (database.isUndecided() && elapsed.elapsed().compareTo(START_TIMEOUT) < 0) {
+            sentinel.requestBarrier(PROBE_ID, nonce);
+            Uninterruptibles.sleepUninterruptibly(STARTING_INTERVAL);
+            guard.refreshState();
+        }
     }
 
     @Override

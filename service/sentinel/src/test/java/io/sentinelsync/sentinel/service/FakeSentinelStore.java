@@ -12,10 +12,10 @@ import org.bson.BsonInt64;
 
 /** One node's connection to a sentinel in memory. */
 final class FakeSentinelStore implements SentinelStore {
-    private volatile long markerNonce;
     /** The source's side, shared by all connections. */
     static final class Database {
         private final List<SentinelDocument> events = new ArrayList<>();
+        private volatile long markerNonce;
         private Bytes sentinel;
 
         synchronized Bytes getSentinel() {
@@ -97,12 +97,12 @@ final class FakeSentinelStore implements SentinelStore {
 
     @Override
     public void writeMarker(long nonce) {
-        markerNonce = nonce;
+        database.markerNonce = nonce;
     }
 
     @Override
     public boolean hasMarker(long nonce) {
-        return markerNonce == nonce;
+        return database.markerNonce == nonce;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sentinelsync.sentinel.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -16,6 +17,7 @@ import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -35,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Three services with real RPC, on a sentinel and metadata in memory. */
 class SentinelServiceTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final SourceAddress ADDRESS = new SourceAddress(List.of("source"), "app");
 
     private final FakeSentinelStore.Database database = new FakeSentinelStore.Database();
     private final FakeMetadata metadata = new FakeMetadata();
@@ -107,6 +110,23 @@ class SentinelServiceTest {
         confirmRequest(2);
 
         assertThat(requester.service.getWriter()).isEqualTo(preferredWriter.id);
+    }
+
+    @Test
+    void acceptsDeploymentOnFounderWhoseAddressWasReplacedAfterItsStart() {
+        usesLiveness = true;
+        var alias = new SourceAddress(List.of("alias"), "app");
+        SourceRecord elected = SourceRecord.readFrom(metadata.getView());
+        metadata.update((metadataView, changes) ->
+                changes.put(SourceRecord.KEY, SourceRecord.createFor(new NodeId("d"), alias)));
+        Node founder = new Node("d", alias);
+        try {
+            metadata.update((metadataView, changes) -> changes.put(SourceRecord.KEY, elected));
+
+            assertThatCode(founder.service::checkOwnership).doesNotThrowAnyException();
+        } finally {
+            founder.stopNode();
+        }
     }
 
     @Test
@@ -197,6 +217,10 @@ class SentinelServiceTest {
         private final SentinelService service;
 
         Node(String name) {
+            this(name, ADDRESS);
+        }
+
+        Node(String name, SourceAddress address) {
             id = new NodeId(name);
             rpc = Rpc.start(RpcSettings.forLoopback(0));
             var cluster = new ClusterClient(
@@ -213,7 +237,7 @@ class SentinelServiceTest {
                     new SimpleMeterRegistry(),
                     new TraceLog(),
                     store,
-                    new SourceAddress(List.of("source"), "app"),
+                    address,
                     counts -> Optional.empty(),
                     SentinelSettings.createDefault());
         }
