@@ -1,0 +1,86 @@
+# Independent check of release 0.4.0
+
+A reviewer who wrote none of the code checked 850efaf4, before this release's work on speed. The reviewer is a language model, so every verdict here is model-labelled.
+
+## Promises
+
+The client and the checker are those of [the previous check](independent-check-0.3.md), which lists how a record is checked against P1 to P5. The reviewer read both, and added
+that the source's final state must equal the last acknowledged write. The checker reported each of six corruptions of a clean record: a state that is no prefix
+of the writes, an early answer, a lower checkpoint, a missing final row, a re-snapshot without an event, and a truncated record.
+
+| Promise | Where it is made | Evidence |
+|---|---|---|
+| P1 to P4: every write once and in order, whole checkpoints, no early or lost answer, no lower checkpoint | The requirements, the README, [Guarantees](../docs/guarantees.md) | No violation in the four recorded runs below |
+| P5: a visible re-snapshot, with consistent data until it ends | The same | Each of 14 foreign writes of the sentinel caused one re-snapshot and one event for each stream. No run had an expired token |
+| Partitions, pauses and a power loss of all nodes only delay the service | Guarantees | The runs on separate machines |
+| A member can return with an empty disk | Guarantees | Two empty disks in the run with changes in place, and the replacement of a node |
+| No re-snapshot while two of a stream's three members are down for five minutes, or when two machines lose power | [Ingest](../docs/ingest.md) | The runs on separate machines, at about 500 writes/s and not at the peak |
+| A rolling upgrade from 0.3.0 keeps all promises | The changelog | The upgrade run, and finding 2 |
+| Nodes can have different values of `cluster.failure_timeout` | [Cluster](../docs/cluster.md#failure-detection) | The run with 450 ms, 1 s and 5 s |
+| A hot counter, three idle hours, unmodified SDKs, the README's figures | The requirements, the README | Not checked here |
+
+## Separate machines
+
+Two clusters ran for 27 minutes on virtual machines with a tunnelled network, one process on each. Three service nodes replicated a MongoDB 7.0 replica set of three members, whose oplog lasted about 35 s.
+Five service nodes replicated three simulator voters with a retention of 30 s. Each cluster had two streams in a migration whose percentage kept changing, 30 users with two clients each, and
+up to 400 further writes of 1 KB a second. A power loss discarded every write that had not been synced. The faults were, in this order:
+
+1. Two service nodes lost power for 350 s, while the source's members were killed and paused. They included two members of a stream, and a reader.
+2. The two readers lost power for 85 s.
+3. Each machine drew its own kills, restarts and pauses of up to 7 s for seven minutes. Meanwhile there were four partitions of 37 to 147 s: one-way between service nodes, one-way from the source to
+   some service nodes, a minority of the service together with a member of the source, and two groups that only one node could both reach.
+4. A partition into three groups left no metadata majority for seven minutes. The last waiting request was confirmed 19 s after its end.
+5. Every machine of the service and the source lost power at once.
+6. One node lost power while two others lost, reordered and duplicated packets.
+
+| Source | Kills, restarts and pauses: service; source | Users' writes | Answers | Checkpoints | Re-snapshots | Violations |
+|---|---|---|---|---|---|---|
+| MongoDB | 39; 32 | 155,664 | 42,784 | 190,419 | 0 | 0 |
+| The simulator | 56; 36 | 209,949 | 79,475 | 374,035 | 0 | 0 |
+
+A request here could wait through any outage, and had to be confirmed within 60 s of the end of the load. `verify` found no difference in about 20,200 documents of each stream. No service node logged an error.
+
+## One machine, on MongoDB
+
+| Run | Faults | Sentinel writes | Writes | Answers | Checkpoints | Violations |
+|---|---|---|---|---|---|---|
+| Upgrade from c0bc2ce during a migration, 150 s, with the sentinel written while both releases ran | 27 | 8 | 75,929 | 34,736 | 197,307 | 0 |
+| With the fixes below: 48 changes in place, and another failure timeout on each node, 120 s | 17 | 6 | 62,802 | 25,021 | 122,764 | 0 |
+
+Each procedure of the runbook below was followed while clients requested checkpoints. One client cleared its data twice a second.
+
+| Procedure | Second failure | Result |
+|---|---|---|
+| `SOURCE_EMPTY` | All nodes are killed and two return; the sentinel is restored first; the leader is killed between the drops; the database is dropped while all nodes are down | Clients kept their rows |
+| Restoring every node and the source from backups | One node stays down | Checkpoints rose. The client that clears its data stayed offline until the takeover |
+| Losing every node | An export from an earlier epoch, one new node down, and a step-down of the primary | Checkpoints rose |
+| New host names | A step-down during the verification; two nodes at once | No re-snapshot, and every node became ready |
+| Moving the database | One node stays down | Finding 1 |
+| Replacing, adding and removing a node | Another node is killed meanwhile | Passed. A first attempt added a node with the database's name from before the move, which was correctly refused |
+
+A comparison of the fields of every record class, and of the names of RPC methods and metadata keys, with those of c0bc2ce found no renamed field that is stored or sent.
+
+## Findings
+
+None was a wrong answer. Each fix has a test that failed before it.
+
+1. After `cluster move-source` with one node down, the stream stalled with `SPOOL_AWAITED` until that node returned, although a position in an ended epoch always leads to a re-snapshot.
+   It now re-snapshots at once (`RecoveryIT`).
+2. If the sentinel was repaired while a node of 0.3.0 led the stream, that leader lifted the fence and left the stored document counts behind. After an intended deletion of most documents,
+   the next restart with two of three nodes then held the stream with `SOURCE_EMPTY`. The counts are now stored only from feature level 4 (`DataLossGuardTest`).
+3. In a new cluster whose founders had different host names for the source, a founder could record its address, finish its start and then lose the election. A deployment on it failed with
+   `SOURCE_MISMATCH`, which failed the setup of `DatabaseIdentityIT` once. The node now verifies its address before it refuses a deployment (`SentinelServiceTest`).
+
+## Observed and not changed
+
+- In the partition with a node between two groups, a stream's majority was in one group, and the gateways of the other still had a metadata quorum. Requests failed with `CHECKPOINT_REQUEST_TIMEOUT`,
+  one client waited for the last 100 s of that partition, and checkpoint IDs jumped by a fence every few seconds. The likely cause is that such a gateway stays ready although it cannot reach the stream's leader.
+  Kills and pauses overlapped, and the case was not isolated.
+- Clients lost all rows when a script dropped the sentinel and, 300 ms apart, two collections of 300 documents, and when it dropped the collections 100 ms or more before the sentinel.
+  [The manual](../docs/cluster.md#when-the-database-is-emptied) excludes drops before the sentinel's, and those after the re-snapshot. The order of the re-snapshot and the first drop was not recorded.
+
+## Not covered
+
+The peak load, wrong clocks, old or torn disks of single members, full disks, a power loss of the service alone while the source keeps writing, RSocket and BSON clients, the alerts' procedures and the rotation of certificates.
+The verification of sentinel events, the rescan after a repeated insert and the typed admin client were read, and no run had a re-snapshot without a cause. But no run had read-time images, `$out` or a live mirror.
+The diffs were not compared with the source of the driver, Ratis or RocksDB, and of the rewritten ingest only the reader and the router were read.
