@@ -1,5 +1,7 @@
 package io.sentinelsync.source.mongo;
 
+import static io.sentinelsync.source.mongo.ExclusionExpression.createCall;
+
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.RawBson;
@@ -48,44 +50,70 @@ final class ChangeStreamCommands {
     }
 
     /**
-     * Returns {@code aggregate} for half of the documents. Both halves keep the sentinel's events, and those that are not
-     * about one document.
+     * Returns a MongoDB {@code aggregate} for one of {@code partCount} sets of documents. All parts keep the sentinel's
+     * events, and those that are not about one document.
      */
-    static BsonDocument selectPart(BsonDocument aggregate, int partIndex) {
+    static BsonDocument selectPart(BsonDocument aggregate, int partIndex, int partCount) {
+        BsonDocument isInPart = BsonDocument.parse("""
+                {$let: {vars: {id: {$ifNull: ['$documentKey._id', '%1$s']}}, in: {$or: [
+                  {$eq: [{$abs: {$mod: [{$toHashedIndexKey: '$$id'}, %2$d]}}, %3$d]},
+                  {$eq: ['$$id', '%1$s']}]}}}
+                """.formatted(SentinelStore.DOCUMENT_ID, partCount, partIndex));
         BsonDocument part = aggregate.clone();
-        part.getArray("pipeline")
-                .add(1, BsonDocument.parse("""
-                {$match: {$or: [
-                  {'ns.coll': '%s'},
-                  {operationType: {$nin: ['insert', 'update', 'replace', 'delete']}},
-                  {$expr: {%s: [{$toHashedIndexKey: '$documentKey._id'}, 0]}}]}}
-                """.formatted(SentinelStore.COLLECTION, partIndex == 0 ? "$lt" : "$gte")));
+        BsonDocument query = part.getArray("pipeline").get(1).asDocument().getDocument("$match");
+        // The server would evaluate a separate $match last, after the collection's condition.
+        BsonDocument condition = query.getArray("$or").get(0).asDocument();
+        condition.put("$expr", createCall("$and", isInPart, condition.getDocument("$expr")));
         return part;
     }
 
     private static BsonDocument createEventQuery(SourceDialect dialect, BsonString database, CollectionFilter filter) {
-        BsonArray alternatives = createNameConditions("ns.coll", filter);
-        if (dialect == SourceDialect.MONGODB) {
-            alternatives.addAll(createNameConditions("to.coll", filter));
-            alternatives.add(BsonDocument.parse("{operationType: {$in: ['dropDatabase', 'invalidate']}}"));
-            return new BsonDocument("$or", alternatives);
+        return switch (dialect) {
+            case MONGODB ->
+                createCall(
+                        "$or",
+                        createNameExpression("$ns.coll", filter),
+                        createNameExpression("$to.coll", filter).append("operationType", new BsonString("rename")),
+                        BsonDocument.parse("{operationType: {$in: ['dropDatabase', 'invalidate']}}"));
+            case DOCUMENTDB -> {
+                var query = new BsonDocument("ns.db", database);
+                query.putAll(createNameQuery(filter));
+                yield query;
+            }
+        };
+    }
+
+    /**
+     * MongoDB would translate a query on a collection's name into one regular expression for each name and prefix, and run
+     * them on every oplog entry. See journal/mongodb-cursor-filter.md.
+     */
+    private static BsonDocument createNameExpression(String fieldPath, CollectionFilter filter) {
+        var name = new BsonString(fieldPath);
+        var alternatives = new BsonArray();
+        alternatives.add(createCall("$in", name, new BsonDocument("$literal", listNames(filter))));
+        for (String prefix : filter.prefixes()) {
+            BsonDocument index =
+                    createCall("$indexOfBytes", name, new BsonDocument("$literal", new BsonString(prefix)));
+            alternatives.add(createCall("$eq", index, new BsonInt32(0)));
         }
-        var query = new BsonDocument("ns.db", database);
-        query.putAll(
-                alternatives.size() == 1 ? alternatives.get(0).asDocument() : new BsonDocument("$or", alternatives));
-        return query;
+        return new BsonDocument("$expr", new BsonDocument("$or", alternatives));
     }
 
     /** Each prefix gets a condition of its own, because DocumentDB ignores a regular expression within {@code $in}. */
-    private static BsonArray createNameConditions(String field, CollectionFilter filter) {
-        var names = new BsonArray(List.of(new BsonString(SentinelStore.COLLECTION)));
-        filter.names().forEach(name -> names.add(new BsonString(name)));
-        var conditions = new BsonArray(List.of(new BsonDocument(field, new BsonDocument("$in", names))));
+    private static BsonDocument createNameQuery(CollectionFilter filter) {
+        var conditions =
+                new BsonArray(List.of(new BsonDocument("ns.coll", new BsonDocument("$in", listNames(filter)))));
         for (String prefix : filter.prefixes()) {
             String pattern = "^" + REGEX_METACHARACTER.matcher(prefix).replaceAll("\\\\$0");
-            conditions.add(new BsonDocument(field, new BsonRegularExpression(pattern)));
+            conditions.add(new BsonDocument("ns.coll", new BsonRegularExpression(pattern)));
         }
-        return conditions;
+        return conditions.size() == 1 ? conditions.get(0).asDocument() : new BsonDocument("$or", conditions);
+    }
+
+    private static BsonArray listNames(CollectionFilter filter) {
+        var names = new BsonArray(List.of(new BsonString(SentinelStore.COLLECTION)));
+        filter.names().forEach(name -> names.add(new BsonString(name)));
+        return names;
     }
 
     /**

@@ -92,7 +92,7 @@ final class ExclusionExpression {
         return createCall(operator, expression, new BsonDocument("$literal", literal));
     }
 
-    private static BsonValue createCall(String operator, BsonValue... arguments) {
+    static BsonDocument createCall(String operator, BsonValue... arguments) {
         return new BsonDocument(operator, new BsonArray(List.of(arguments)));
     }
 }

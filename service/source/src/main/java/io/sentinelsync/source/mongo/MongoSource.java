@@ -139,9 +139,10 @@ public final class MongoSource implements Source {
             RawEventReader reader = new ChangeBatchReader(clients, session, dialect, history, cursorExecutor);
             if (isShared && dialect == SourceDialect.MONGODB) {
                 List<RawEventReader> parts = new ArrayList<>(List.of(reader));
-                if (history.splitPolicy().beginCursor(resumeAfter != null, System.nanoTime())) {
-                    PinnedSession second = clients.openBoundSession(requireNonNull(server), history.timeout());
-                    parts.add(new ChangeBatchReader(clients, second, dialect, history, cursorExecutor));
+                boolean isSplit = history.splitPolicy().beginCursor(resumeAfter != null, System.nanoTime());
+                while (isSplit && parts.size() < SplitEventReader.PART_COUNT) {
+                    PinnedSession partSession = clients.openBoundSession(requireNonNull(server), history.timeout());
+                    parts.add(new ChangeBatchReader(clients, partSession, dialect, history, cursorExecutor));
                 }
                 reader = new SplitEventReader(parts, history.splitPolicy(), cursorExecutor);
             }

@@ -31,7 +31,7 @@ final class SplitPolicy {
         return unsplitRate > 0;
     }
 
-    /** Returns whether the cursor that opens now is split. Two parts with no token would start at different events. */
+    /** Returns whether the cursor that opens now is split. Parts with no token would start at different events. */
     synchronized boolean beginCursor(boolean hasToken, long nowNanos) {
         unsplitRate = hasToken ? unsplitRate : 0;
         startWindow(nowNanos);

@@ -51,7 +51,7 @@ class SplitCursorIT extends MongoSourceFixture {
             expected = fetchUntilDrop(cursor);
         }
         try (ChangeCursor cursor = source.openSharedCursor(STREAM, 0, FILTER, token)) {
-            assertThat(countServerCursors()).isEqualTo(2);
+            assertThat(countServerCursors()).isEqualTo(SplitEventReader.PART_COUNT);
             assertThat(fetchUntilDrop(cursor)).hasSizeGreaterThan(BACKLOG_COUNT).isEqualTo(expected);
         }
     }
@@ -62,6 +62,7 @@ class SplitCursorIT extends MongoSourceFixture {
                 .mapToObj(id -> BsonDocument.parse("{_id: %s}"
                         .formatted(KEY_FORMATS.get(id % KEY_FORMATS.size()).formatted(id))))
                 .toList());
+        Stream.of("{_id: null}", "{_id: 'sentinel'}").map(BsonDocument::parse).forEach(orders::insertOne);
         bumpSentinel();
         try (ClientSession session = server.getClient().startSession()) {
             session.withTransaction(() -> {
