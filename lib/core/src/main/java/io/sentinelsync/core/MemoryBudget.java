@@ -9,8 +9,8 @@ import java.util.Arrays;
 public enum MemoryBudget {
     /** Changes, snapshot chunks and entries in flight. Source replies and cached row locations add two thirds. */
     REPLICATION(8, 192L << 20, 5.0 / 3),
-    /** Events that the spool's disk has not taken yet. */
-    SPOOL(16, 56L << 20, 1),
+    /** Events that the spool's disk has not taken yet. The read-ahead of a split cursor on MongoDB adds 9/16. */
+    SPOOL(17, 56L << 20, 25.0 / 16),
     /** Recent entries for feeds. The batches that a storage node receives take as much again. */
     FEEDS(16, Long.MAX_VALUE, 2),
     /** The open segments of all Raft logs. Ratis caches two closed segments for each open one. */
