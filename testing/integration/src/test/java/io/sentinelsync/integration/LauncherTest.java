@@ -40,6 +40,13 @@ class LauncherTest {
     }
 
     @Test
+    void nodeDefersRefinementWhereJvmHasTheOption() throws IOException {
+        assertThat(listOptions("-Xms32m", "node", "--config", "node.yaml")
+                        .contains("-XX:G1ConcRefinementGreenZone=1024"))
+                .isEqualTo(Runtime.version().feature() < 20);
+    }
+
+    @Test
     void newerJavaDoesNotLoadZstdClassesThatFindFunctionsOfRocksDb() throws IOException, URISyntaxException {
         String binding = "com/github/luben/zstd/ZstdBinding.class";
         String version = Files.readAllLines(Path.of("..", "..", "bin", "jvm.options")).stream()
