@@ -12,7 +12,6 @@ import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.EvictableSockets;
 import java.lang.management.ManagementFactory;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +92,7 @@ public final class ConnectionRegistry {
         if (current == null) {
             current = new Drain();
             drain = current;
-            current.start(List.copyOf(streams), idleSockets, socketCount::get);
+            current.start(streams, idleSockets, socketCount::get);
         }
         return current.getCompletion();
     }

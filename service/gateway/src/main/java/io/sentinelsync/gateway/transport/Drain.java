@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.rpc.EvictableSockets;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,7 +42,12 @@ final class Drain {
     private volatile boolean acceptsStreams = true;
     private volatile boolean isCancelled;
 
-    void start(List<StreamConnection> streams, EvictableSockets idleSockets, IntSupplier socketCount) {
+    void start(Collection<StreamConnection> openStreams, EvictableSockets idleSockets, IntSupplier socketCount) {
+        // Clients of one rule set that arrive at a gateway together share their head reads, subscriptions and storage
+        // reads.
+        List<StreamConnection> streams = openStreams.stream()
+                .sorted(Comparator.comparing(StreamConnection::getRuleSet))
+                .toList();
         long periodMillis = Math.min(MAX_NOTICE_PERIOD_MILLIS, streams.size() * MAX_NOTICE_INTERVAL_MILLIS);
         CompletableFuture<?>[] closures = new CompletableFuture<?>[streams.size()];
         for (int index = 0; index < closures.length; index++) {

@@ -79,6 +79,7 @@ abstract class StreamConnection implements SessionOutput {
     private @Nullable Batch queuedBatch;
 
     private @Nullable Session session;
+    private volatile String ruleSet = "";
     /** Starts the response or, after that, sends the next keepalive. */
     private @Nullable Future<?> timer;
 
@@ -111,6 +112,7 @@ abstract class StreamConnection implements SessionOutput {
         if (!channel.isActive()) {
             return;
         }
+        ruleSet = caller.actor().getName();
         context.connections().addStream(this);
         Session opened = caller.actor().openSession(caller.user().computeUserKey(), request, this);
         session = opened;
@@ -195,6 +197,11 @@ abstract class StreamConnection implements SessionOutput {
     final void requestReconnect(String cause) {
         closeCause = cause;
         sendLines(List.of(new SyncLine.TokenExpiry(1)), Priority.LIVE);
+    }
+
+    /** Thread-safe. */
+    final String getRuleSet() {
+        return ruleSet;
     }
 
     /** Returns the time for which lines have been waiting with no write completing, or 0. Thread-safe. */
