@@ -1,5 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Futures;
@@ -8,6 +10,7 @@ import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Reads newly subscribed buckets from storage, in batches. After a gap in the feed, every bucket must be read again, so
@@ -72,10 +76,11 @@ final class BucketLoader {
 
     private void readBatch(Batch batch) {
         activeBucketCount += batch.buckets().size();
-        List<String> names = batch.buckets().stream().map(BucketState::getName).toList();
-        var summaries = storage.readSummaries(batch.point(), names);
-        var rows = LookupRows.readBuckets(
-                storage, batch.point(), names.stream().filter(Buckets::isLookup).toList());
+        Map<Boolean, List<String>> namesByIsLookup = batch.buckets().stream()
+                .map(BucketState::getName)
+                .collect(Collectors.partitioningBy(Buckets::isLookup));
+        var summaries = storage.readSummaries(batch.point(), requireNonNull(namesByIsLookup.get(false)));
+        var rows = LookupRows.readBuckets(storage, batch.point(), requireNonNull(namesByIsLookup.get(true)));
         Futures.onCompletion(
                 CompletableFuture.allOf(summaries, rows),
                 (ignored, failure) -> {
@@ -93,10 +98,12 @@ final class BucketLoader {
     }
 
     private void completeBatch(Batch batch, List<BucketSummary> summaries, Map<String, LookupRows> rows) {
-        for (int index = 0; index < summaries.size(); index++) {
-            BucketState bucket = batch.buckets().get(index);
+        Iterator<BucketSummary> remainingSummaries = summaries.iterator();
+        for (BucketState bucket : batch.buckets()) {
+            LookupRows lookupRows = rows.get(bucket.getName());
+            BucketSummary summary = lookupRows == null ? remainingSummaries.next() : lookupRows.getSummary();
             if (bucket.needsLoad(batch.point())) {
-                bucket.completeLoad(summaries.get(index), rows.get(bucket.getName()));
+                bucket.completeLoad(summary, lookupRows);
                 scheduler.scheduleSessions(bucket.getSubscribers());
             }
         }

@@ -133,6 +133,9 @@ final class BucketSelection {
             resolvedCheckpointId = checkpointId;
             isResolutionAnnounced = false;
         }
+        if (session.isConfirmationDue()) {
+            view.sendSubscriptions();
+        }
         Sets.difference(previousBuckets, collectSubscribedBuckets())
                 .forEach(bucket -> bucket.getView().releaseBucket(bucket, session));
     }

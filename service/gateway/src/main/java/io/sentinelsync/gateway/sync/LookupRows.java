@@ -8,6 +8,7 @@ import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.stream.Operation;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class LookupRows {
 
     private final Map<Bytes, @Nullable Bytes> rows = new LinkedHashMap<>(2);
     private boolean isComplete;
+    private long lastReadOpId;
 
     LookupRows(boolean isComplete) {
         this.isComplete = isComplete;
@@ -51,12 +53,18 @@ public final class LookupRows {
             for (BucketPage page : pages) {
                 LookupRows bucketRows = requireNonNull(result.get(page.bucket()));
                 page.operations().forEach(bucketRows::applyOperation);
+                bucketRows.lastReadOpId = page.nextAfter();
                 if (page.hasMore() && !bucketRows.exceedsLimit()) {
                     nextRanges.add(page.getNextRange());
                 }
             }
             return readRanges(storage, point, nextRanges, result);
         });
+    }
+
+    /** Summarizes a result of {@link #readBuckets}. No client receives a lookup, so it needs no checksum or count. */
+    BucketSummary getSummary() {
+        return new BucketSummary(0, 0, lastReadOpId);
     }
 
     int getRowCount() {

@@ -21,6 +21,8 @@ final class SessionScheduler extends SlicedWork implements Executor {
     /** At most one task to open and one to close each connection. */
     private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
 
+    private final Queue<Runnable> idleTasks = new ArrayDeque<>();
+
     SessionScheduler(Executor executor, Executor yieldingExecutor, LongSupplier nanoClock) {
         super(yieldingExecutor, yieldingExecutor, nanoClock);
         this.executor = executor;
@@ -42,6 +44,11 @@ final class SessionScheduler extends SlicedWork implements Executor {
     void executeInBackground(Runnable task) {
         backgroundTasks.add(task);
         scheduleSlice();
+    }
+
+    /** Runs {@code task} once no session and no background task is waiting, which an overload can postpone indefinitely. */
+    void executeWhenIdle(Runnable task) {
+        idleTasks.add(task);
     }
 
     void scheduleSession(Session session) {
@@ -71,6 +78,9 @@ final class SessionScheduler extends SlicedWork implements Executor {
     private void finishTask() {
         while (!confirmationQueue.isEmpty()) {
             confirmationQueue.remove().advanceState();
+        }
+        while (!hasWork() && !idleTasks.isEmpty()) {
+            idleTasks.remove().run();
         }
         if (hasWork()) {
             scheduleSlice();

@@ -50,6 +50,7 @@ final class StreamView implements BucketListener {
     private final RowDecompressor decompressor;
     private final Map<String, BucketState> buckets = new HashMap<>();
     private final List<String> unsentSubscriptions = new ArrayList<>();
+    private final Set<Session> unprioritizedSessions = new LinkedHashSet<>();
     private final Set<BucketState> unusedBuckets = new LinkedHashSet<>();
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Set<Session> checkpointWaiters = new LinkedHashSet<>();
@@ -66,6 +67,7 @@ final class StreamView implements BucketListener {
     private StreamHead head = StreamHead.INITIAL;
     private boolean hasHead;
     private boolean isClosed;
+    private boolean isSendScheduled;
 
     StreamView(StreamId streamId, SyncEnvironment environment, SessionScheduler scheduler, Listener listener) {
         this.streamId = streamId;
@@ -126,13 +128,16 @@ final class StreamView implements BucketListener {
 
     void addSession(Session session) {
         sessions.add(session);
-        feed.prioritizeUser(session.getUserKey());
+        unprioritizedSessions.add(session);
+        scheduleSubscriptions();
     }
 
     void removeSession(Session session) {
         sessions.remove(session);
         checkpointWaiters.remove(session);
-        feed.releaseUser(session.getUserKey());
+        if (!unprioritizedSessions.remove(session)) {
+            feed.releaseUser(session.getUserKey());
+        }
     }
 
     /** Receives the requests of {@code userKey} without pacing until {@code answer} completes. */
@@ -152,10 +157,8 @@ final class StreamView implements BucketListener {
         if (bucket == null) {
             bucket = new BucketState(this, name);
             buckets.put(name, bucket);
-            if (unsentSubscriptions.isEmpty()) {
-                scheduler.execute(this::sendSubscriptions);
-            }
             unsentSubscriptions.add(name);
+            scheduleSubscriptions();
         }
         bucket.getSubscribers().add(session);
         return bucket;
@@ -238,6 +241,7 @@ final class StreamView implements BucketListener {
         deferredBuckets.clear();
         fannedOutBuckets.clear();
         retryFailedLoads();
+        sendSubscriptions();
         unsubscribeUnusedBuckets();
     }
 
@@ -305,7 +309,23 @@ final class StreamView implements BucketListener {
                 .collect(Collectors.toSet());
     }
 
-    private void sendSubscriptions() {
+    /**
+     * Each change of the subscription costs a call to the stream's leader and reads at several storage nodes. The changes
+     * of all waiting sessions are therefore sent together, at the next tick at the latest.
+     */
+    private void scheduleSubscriptions() {
+        if (!isSendScheduled) {
+            isSendScheduled = true;
+            scheduler.executeWhenIdle(() -> {
+                isSendScheduled = false;
+                sendSubscriptions();
+            });
+        }
+    }
+
+    void sendSubscriptions() {
+        unprioritizedSessions.forEach(session -> feed.prioritizeUser(session.getUserKey()));
+        unprioritizedSessions.clear();
         if (!isClosed && !unsentSubscriptions.isEmpty()) {
             feed.addBuckets(List.copyOf(unsentSubscriptions));
         }
@@ -323,7 +343,6 @@ final class StreamView implements BucketListener {
         }
         unusedBuckets.clear();
         if (!names.isEmpty()) {
-            sendSubscriptions();
             feed.removeBuckets(names);
         }
     }

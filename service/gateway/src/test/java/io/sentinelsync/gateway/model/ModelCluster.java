@@ -1,6 +1,7 @@
 package io.sentinelsync.gateway.model;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.sentinelsync.cluster.metadata.Metadata;
@@ -9,6 +10,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.RpcError;
@@ -184,6 +186,11 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
 
     public synchronized int getStorageReadCount() {
         return storageReadCount;
+    }
+
+    /** Returns the only lookup bucket whose pages were read. */
+    public synchronized String findPagedLookup() {
+        return pageReadsByBucket.elementSet().stream().filter(Buckets::isLookup).collect(MoreCollectors.onlyElement());
     }
 
     public synchronized int countPageReads(String bucketSubstring) {

@@ -9,6 +9,29 @@ import org.junit.jupiter.api.Test;
 
 class BucketLoaderTest {
     @Test
+    void derivesLastOperationOfLookupFromItsPages() {
+        var simulation = new Simulation(1);
+        simulation.cluster.setMaxPageOperations(2);
+        for (int index = 0; index < 5; index++) {
+            simulation.source.writeDocument("memberships", "id" + index, "ana", "crew" + index);
+        }
+        simulation.source.writeDocument("memberships", "id0", "ana", null);
+        simulation.publishCheckpoint();
+        simulation.connectClient("ana");
+        StreamView view = simulation.actors.get(0).getRouter().getView(simulation.firstStream.getId());
+        ReadPoint point = ReadPoint.atCheckpoint(view.getStreamId(), view.getHead());
+        String name = simulation.cluster.findPagedLookup();
+        var summaries = simulation.cluster.readSummaries(point, List.of(name));
+        simulation.deliverMessages();
+
+        long lastOpId = summaries.join().get(0).lastOpId();
+        assertThat(view.findBucket(name).findSummary(point.throughOpId()).lastOpId())
+                .isPositive()
+                .isEqualTo(lastOpId);
+        assertThat(view.findBucket(name).findRows(lastOpId - 1)).isNull();
+    }
+
+    @Test
     void reportsFailureForEachBucketOfBatch() {
         var simulation = new Simulation(1);
         simulation.connectClient("ana");

@@ -25,6 +25,17 @@ class SessionSchedulerTest {
     }
 
     @Test
+    void runsIdleTaskAfterAllSlicesOfBackgroundTasks() {
+        int[] completedBefore = new int[1];
+        scheduler.execute(() -> scheduler.executeWhenIdle(() -> completedBefore[0] = completedCount));
+        while (!loopTasks.isEmpty()) {
+            loopTasks.remove().run();
+        }
+
+        assertThat(completedBefore[0]).isEqualTo(1_000);
+    }
+
+    @Test
     void runsForegroundTaskAfterOneSliceOfBackgroundTasks() {
         int[] completedBefore = new int[1];
         scheduler.execute(() -> completedBefore[0] = completedCount);

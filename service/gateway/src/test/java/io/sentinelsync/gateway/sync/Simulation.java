@@ -124,9 +124,8 @@ final class Simulation {
     private Metadata createLaggingMetadata() {
         return Reflection.newProxy(
                 Metadata.class,
-                (proxy, method, arguments) -> method.getName().equals("getSnapshot")
-                        ? MetadataView.EMPTY
-                        : method.invoke(cluster, arguments));
+                (proxy, method, arguments) ->
+                        method.getName().equals("getView") ? MetadataView.EMPTY : method.invoke(cluster, arguments));
     }
 
     private void tickActors() {

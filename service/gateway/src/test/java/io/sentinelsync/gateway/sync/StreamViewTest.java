@@ -6,14 +6,40 @@ import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.Operation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StreamViewTest {
+    private final Simulation simulation = new Simulation(1);
+
+    /** A slice has at most 1,024 steps, so each bucket is acquired in another one. */
+    @Test
+    void readsBucketsOfConsecutiveSlicesInOneBatch() {
+        simulation.connectClient("ana");
+        int readCount = simulation.cluster.getStorageReadCount();
+
+        List<BucketState> buckets = acquireBucketsInBackground(50, 1_024);
+        simulation.deliverMessages();
+
+        assertThat(buckets).hasSize(50).allMatch(BucketState::isLoaded);
+        assertThat(simulation.cluster.getStorageReadCount()).isEqualTo(readCount + 1);
+    }
+
+    @Test
+    void loadsBucketsWhileSchedulerIsNeverIdle() {
+        simulation.connectClient("ana");
+        List<BucketState> buckets = acquireBucketsInBackground(1, 1);
+        keepSchedulerBusy();
+
+        simulation.deliverMessages();
+
+        assertThat(buckets).hasSize(1).allMatch(BucketState::isLoaded);
+    }
+
     @Test
     void keepsOtherBucketsInMemoryWhenRowWithManyReadersExceedsLimit() {
-        var simulation = new Simulation(1);
         simulation.connectClient("ana");
         StreamView view = simulation.actors.get(0).getRouter().getView(simulation.firstStream.getId());
         Session session = Iterables.getOnlyElement(view.getSessions());
@@ -36,5 +62,24 @@ class StreamViewTest {
         view.onEntry(new FeedEntry(view.getHead(), operations, List.of()));
         assertThat(buckets.get(0).findLine(0, firstOpId)).isNotNull();
         assertThat(buckets.get(399).findLine(0, firstOpId + 399)).isNull();
+    }
+
+    private List<BucketState> acquireBucketsInBackground(int bucketCount, int stepsPerBucket) {
+        RuleSetActor actor = simulation.actors.get(0);
+        StreamView view = actor.getRouter().getView(simulation.firstStream.getId());
+        Session session = Iterables.getOnlyElement(view.getSessions());
+        List<BucketState> buckets = new ArrayList<>();
+        for (int step = 0; step < bucketCount * stepsPerBucket; step++) {
+            actor.getScheduler()
+                    .executeInBackground(
+                            step % stepsPerBucket == 0
+                                    ? () -> buckets.add(view.acquireBucket("bucket" + buckets.size(), session))
+                                    : () -> {});
+        }
+        return buckets;
+    }
+
+    private void keepSchedulerBusy() {
+        simulation.actors.get(0).getScheduler().executeInBackground(this::keepSchedulerBusy);
     }
 }
