@@ -58,7 +58,7 @@ public final class ReplicaRouter {
             RpcMethod<ReadRequest<T>, List<Optional<R>>> method,
             ReadRequest<T> request,
             Function<T, String> bucketOfItem,
-            Duration hedgeDelay) {
+            HedgeDelay hedgeDelay) {
         if (request.items().isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -102,7 +102,7 @@ public final class ReplicaRouter {
         final List<Item<T, R>> items;
         private final RpcMethod<ReadRequest<T>, List<Optional<R>>> method;
         private final ReadPoint point;
-        private final Duration hedgeDelay;
+        private final HedgeDelay hedgeDelay;
 
         /** One element per request in flight. A node is not asked again for an item before it has answered. */
         @GuardedBy("this")
@@ -117,7 +117,7 @@ public final class ReplicaRouter {
                 RpcMethod<ReadRequest<T>, List<Optional<R>>> method,
                 ReadRequest<T> request,
                 Function<T, String> bucketOfItem,
-                Duration hedgeDelay) {
+                HedgeDelay hedgeDelay) {
             this.method = method;
             this.hedgeDelay = hedgeDelay;
             point = request.point();
@@ -188,7 +188,8 @@ public final class ReplicaRouter {
                     dispatchItems(group, maxBytes);
                 }
             };
-            Future<?> hedgeTimer = scheduleTask(hedgeDelay, followUp);
+            Future<?> hedgeTimer = scheduleTask(hedgeDelay.getDelay(), followUp);
+            long sentAtNanos = System.nanoTime();
             var request = new ReadRequest<>(
                     point, group.stream().map(item -> item.query).toList(), maxBytes);
             Futures.onCompletion(
@@ -199,6 +200,7 @@ public final class ReplicaRouter {
                             pendingNodes.remove(nodeId);
                         }
                         if (failure == null) {
+                            hedgeDelay.recordLatency(System.nanoTime() - sentAtNanos);
                             recordAnswers(group, answers).ifPresent(result::complete);
                             if (answers.contains(Optional.<R>empty())) {
                                 followUp.run();

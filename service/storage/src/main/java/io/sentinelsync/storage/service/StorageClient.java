@@ -6,6 +6,7 @@ import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.client.HedgeDelay;
 import io.sentinelsync.storage.client.ReplicaRouter;
 import io.sentinelsync.storage.protocol.ReadRequest;
 import io.sentinelsync.storage.protocol.StorageMethods;
@@ -16,9 +17,9 @@ import java.util.concurrent.CompletableFuture;
 /** Reads from the cluster's storage nodes, from any node. It owns no threads or connections. */
 public final class StorageClient implements BucketReader {
     /** Above the interval of feed batches, for which a read at the newest checkpoint normally waits. */
-    private static final Duration SUMMARY_HEDGE_DELAY = Duration.ofMillis(250);
+    private final HedgeDelay summaryHedgeDelay = new HedgeDelay(Duration.ofMillis(250));
 
-    private static final Duration PAGE_HEDGE_DELAY = Duration.ofMillis(400);
+    private final HedgeDelay pageHedgeDelay = new HedgeDelay(Duration.ofMillis(400));
 
     private final ReplicaRouter router;
 
@@ -32,7 +33,7 @@ public final class StorageClient implements BucketReader {
                 StorageMethods.READ_SUMMARIES,
                 new ReadRequest<>(point, buckets, 0),
                 bucket -> bucket,
-                SUMMARY_HEDGE_DELAY);
+                summaryHedgeDelay);
     }
 
     @Override
@@ -41,6 +42,6 @@ public final class StorageClient implements BucketReader {
                 StorageMethods.READ_PAGES,
                 new ReadRequest<>(point, ranges, maxBytes),
                 BucketRange::bucket,
-                PAGE_HEDGE_DELAY);
+                pageHedgeDelay);
     }
 }
