@@ -25,6 +25,14 @@ local ABSENT_POLLS = 200
 -- A node that has lost its cluster must learn within a second that its peers are silent.
 local COUNTED_READY_POLLS = 12
 
+-- A node compiles its code for clients only once it serves some, however long it has been running. Its weight rises from
+-- COLD_WEIGHT to FULL_WEIGHT as it reaches WARM_SHARE of the mean node's streams.
+local COLD_WEIGHT = 25
+local FULL_WEIGHT = 100
+local WARM_SHARE = 0.05
+-- Each second, the count of a node's streams moves this far toward the actual count, so one burst cannot raise its weight.
+local WARM_UP_RATE = 0.05
+
 local nodes = {}
 local ready_node_count = 0
 
@@ -116,9 +124,29 @@ local function update_servers()
   end
 end
 
+local function update_weights()
+  local servers, total_count = core.backends.streams.servers, 0
+  for _, node in ipairs(nodes) do
+    local count = servers[node.name]:get_stats().scur
+    node.stream_count = math.min(count, node.stream_count + WARM_UP_RATE * (count - node.stream_count))
+    total_count = total_count + count
+  end
+  local warm_count = WARM_SHARE * total_count / #nodes
+  for _, node in ipairs(nodes) do
+    local warmth = node.stream_count >= warm_count and 1 or node.stream_count / warm_count
+    local weight = math.floor(COLD_WEIGHT + (FULL_WEIGHT - COLD_WEIGHT) * warmth)
+    if weight ~= servers[node.name]:get_weight() then
+      servers[node.name]:set_weight(tostring(weight))
+    end
+  end
+end
+
 core.register_init(function()
   for name in pairs(core.backends.streams.servers) do
-    table.insert(nodes, { name = name, is_ready = true, silent_polls = 0, delay_polls = 0, next_probe_ms = 0 })
+    table.insert(
+      nodes,
+      { name = name, is_ready = true, silent_polls = 0, delay_polls = 0, next_probe_ms = 0, stream_count = 0 }
+    )
   end
   for _, node in ipairs(nodes) do
     for _ = 1, PROBE_TIMEOUT_MS // PROBE_INTERVAL_MS do
@@ -131,6 +159,12 @@ core.register_init(function()
     while true do
       core.msleep(POLL_INTERVAL_MS)
       update_servers()
+    end
+  end)
+  core.register_task(function()
+    while true do
+      core.msleep(1000)
+      update_weights()
     end
   end)
 end)

@@ -260,7 +260,12 @@ class InstallationIT {
             nodes.add(openStream().node());
         }
 
-        assertThat(nodes).contains("sync-0").containsAnyOf("sync-1", "sync-2");
+        assertThat(nodes).containsAnyOf("sync-1", "sync-2");
+        // With its lowest weight the node gets a fifth of the streams, so 25 of them miss it in 0.3% of the runs.
+        while (nodes.size() < 75) {
+            nodes.add(openStream().node());
+        }
+        assertThat(nodes).contains("sync-0");
     }
 
     @Test
