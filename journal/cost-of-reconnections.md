@@ -1,0 +1,67 @@
+# The cost of reconnections
+
+## Problem
+
+[Behind HAProxy](probes-under-congestion.md#the-peak), a crash or pause at the peak missed every target, and the traces blamed threads that waited for a core.
+**The changes below help a restart and a pause. They do not improve a crash measurably, and no target is shown to be met at the peak.**
+
+## Method
+
+Half of `peak.yaml`, with all its 833 edits/s and 4% of the hot data, ran on six virtual machines of 8 cores with a tunnelled network, behind 24 HAProxy processes and with a retry delay of 200 ms.
+Each machine had one full and two gateway-only nodes and the peak's 33,000 clients, which left about three cores idle. A failed machine's clients had five machines to go to instead of eleven, so
+**each survivor got 2.2 times the peak's reconnections**, and the latencies are worse than the peak's.
+
+Each run killed machine 5 and started it again. It restarted machine 6 gracefully 43 s after the kill, and paused machine 2 another 52 s later. Each variant ran **once**, on the same machines, and no run had a violation.
+By the time of the pause, the three machines that had never restarted were near their limit of file descriptors. They and the overloaded ones refused 8,000 to 25,000 connects, so that fault's figures include retries.
+
+## Attribution
+
+A profile of the four seconds after the kill, less one of the four before it, divided by the 33,000 clients:
+
+| Threads | µs for each reconnection | Largest parts |
+|---|---|---|
+| JIT compilers | 350 | Not broken down |
+| Storage reads | 320 | The heads of about five buckets, and the rows of two lookups |
+| Gateway event loops | 290 | Resolving buckets 53, accepting 36, the token 29, sending storage reads 25 |
+| Garbage collection | 120 | Scanning cards |
+| RPC event loops | 100 | A fifth went into dialing the dead node |
+
+The profile is flat, and the tunnel's work comes on top. A client that is up to date still needs storage, because the first checkpoint line must carry each bucket's checksum, and its lookups decide which buckets it has.
+
+**Roofline.** At 1.2 ms each, the peak's 33,000 reconnections take 40 core-seconds, or 1.2 s of the three idle cores of eleven machines, and more with the tunnel. The first client arrives 0.5 s after a kill, which includes its retry delay, and
+a connect then waits for a tick and twice for storage to apply the log, about 0.3 s in all. That makes 2 s with perfect balance, against the 2.7 s measured at the peak. A pause adds 0.7 s or more for its detection. During those seconds the machines are saturated: the
+threads of RPC, ingest and evaluation waited four to six times as long as they ran, so every stage of the others' confirmations was slow, not only that of a new leader. Pacing the connects would lower the others' p99 only by delaying the own clients further.
+
+Counting calls showed what the profile did not. A reconnection made 1.7 calls between nodes after the kill and 3.8 during a drain, when the whole cluster otherwise made about 6,500 a second.
+
+## Changes
+
+The first four ran together. The counters separate them only in part.
+
+| Change | Reason | Its counter, before and after |
+|---|---|---|
+| A lookup's summary comes from its pages | Both were read, and only the last operation's ID is used | Buckets read for each connect: 6.0; 4.0 |
+| Subscriptions are sent when the actor is idle, or at its tick | Each slice of 1 ms sent its own, and each acknowledgement started storage reads. Batches therefore shrank when the node was short of CPU | After the kill, updates of subscriptions: 6,957; 3,526 |
+| A drain notifies one rule set after the other | Connects share their reads only within a rule set, and a tick had about three of each | Head reads during the drain: 12,047; 3,901 |
+| The hedge delay follows the latency of storage reads | When all replicas were slow, each hedge added load | Buckets that were requested again: 17%; 1% after the kill, and 32%; 6% after the pause. The lower load contributes. `HedgeDelayTest` simulates it alone |
+| HAProxy gives a node without clients a quarter of the weight | `slowstart` counts time, but a node compiles its code for clients only when it has some. Such a machine took twice its share, and served about 1,000 connects a second | Its connects: 8,667; 3,829 in the drain, and 13,136; 6,166 in the pause |
+
+| Clients on a data-centre link, 15 s around the fault; p99 / max in ms | Before | Lower priorities | The first four changes | All five |
+|---|---|---|---|---|
+| Kill, others | 733 / 1,553 | 1,335 / 3,736 | 733 / 1,117 | 840 / 1,966 |
+| Kill, own | 3,703 / 3,732 | 5,439 / 5,620 | 3,441 / 3,445 | 3,523 / 3,606 |
+| Restart, all | 840 / 3,761 | | 289 / 1,408 | 264 / 617 |
+| Restart and the return of its leaders, 51 s, all | 381 / 3,761 | 328 / 1,570 | 205 / 1,408 | 207 / 617 |
+| Pause, others | 1,810 / 4,655 | 1,737 / 9,447 | 1,475 / 6,154 | 1,606 / 2,239 |
+| Pause, own | 10,093 / 10,759 | 12,780 / 13,249 | 9,306 / 9,543 | 6,291 / 7,067 |
+| Calls for each reconnection: kill; restart | 1.7; 3.8 | | 0.9; 0.9 | 0.8; 1.1 |
+
+The weight has a price. In a calculation of a rolling restart of twelve machines, 45 s apart, the fullest node holds 1.85 times its share instead of 1.78.
+
+## What failed, and what was not tried
+
+- **Lower priorities.** The compilers and RocksDB's compactions ran at nice 19, flushes and storage threads at 10, and the gateway's event loops and G1's concurrent threads at 7. The RPC event loops still waited 2.2 to 2.6 times as long as they ran, against 2.8 to 3.8,
+  and the gateway's share of a confirmation grew. Only the restart's maximum improved. A run that left the gateway alone failed in its setup and was not repeated. The JVM can do this with
+  `-XX:ThreadPriorityPolicy=1`, but without privileges a thread keeps the nice value of the thread that created it. `SCHED_IDLE` might work better, and needs a native call.
+- **Different members for each stream** were not tried. With six machines, a failed node's leaders already land on two of the five others, and all five were saturated.
+- **Warm followers and a later return of leaders** were not tried. A return cost one stream about half a second, in `spool` (350 to 570 ms) and `evaluation` (80 to 280 ms). That affects under 1% of the confirmations with twelve streams, but all of them with one rule set.
