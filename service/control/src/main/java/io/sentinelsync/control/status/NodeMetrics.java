@@ -79,6 +79,7 @@ public final class NodeMetrics {
         FunctionCounter.builder("process.disk.written", registry, unused -> readProcessField("io", "write_bytes:"))
                 .baseUnit("bytes")
                 .register(registry);
+        DeviceMetrics.registerWrittenBytes(dataDirectory, registry);
         if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
             // Counting lists one descriptor for each client, which is too costly to repeat for every scrape.
             Gauge.builder(

@@ -33,6 +33,7 @@ public final class ResourceMonitor {
     private final Map<String, ProcessUsage> generatorUsages = new ConcurrentHashMap<>();
     private final Map<NodeId, Map<String, Double>> lastScrapes = new ConcurrentHashMap<>();
     private final StageHistograms stages = new StageHistograms();
+    private final ByteCounters byteCounters = new ByteCounters();
     private long sampleMicros;
 
     public ResourceMonitor(SampleRecorder recorder, Optional<SSLContext> adminTls) {
@@ -94,7 +95,7 @@ public final class ResourceMonitor {
         int second = recorder.measurements().getSecond(EpochClock.getMicros());
         if (second > 0 && second <= recorder.fleet().getWorkload().durationSeconds()) {
             stages.addGrowth(isRestarted ? Map.of() : previous, values);
-            ByteCounters.addGrowth(isRestarted ? Map.of() : previous, values, recorder.measurements());
+            byteCounters.addGrowth(isRestarted ? Map.of() : previous, values, recorder.measurements());
         }
         if (isRemote && cpuSeconds > 0) {
             serviceUsages

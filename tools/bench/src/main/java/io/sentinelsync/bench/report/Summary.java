@@ -87,9 +87,10 @@ final class Summary {
         Function<Counter, String> formatRatio = counter -> counters.containsKey(counter) && sourceBytes > 0
                 ? formatNumber(counters.get(counter) / sourceBytes)
                 : "unknown";
-        return "between nodes %s, written %s, allocated %s"
+        return "between nodes %s, written to disk %s, dirtied in the page cache %s, allocated %s"
                 .formatted(
                         formatRatio.apply(Counter.SERVICE_TRANSFERRED_BYTES),
+                        formatRatio.apply(Counter.DEVICE_WRITTEN_BYTES),
                         formatRatio.apply(Counter.SERVICE_WRITTEN_BYTES),
                         formatRatio.apply(Counter.SERVICE_ALLOCATED_BYTES));
     }
