@@ -96,7 +96,7 @@ final class DictionaryTrainer {
     private RowDictionary trainDictionary(String table, SampleSet samples) {
         ZstdDictTrainer trainer;
         synchronized (samples) {
-            trainer = new ZstdDictTrainer(samples.byteCount, DICTIONARY_BYTES, RowCodec.COMPRESSION_LEVEL);
+            trainer = new ZstdDictTrainer(samples.byteCount, DICTIONARY_BYTES, CompressionContext.COMPRESSION_LEVEL);
             samples.rows.forEach(trainer::addSample);
         }
         ByteBuffer trained = trainer.trainSamplesDirect();

@@ -1,9 +1,6 @@
 package io.sentinelsync.stream.compression;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdDictCompress;
 import com.github.luben.zstd.ZstdDictDecompress;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
@@ -20,41 +17,12 @@ import org.jspecify.annotations.Nullable;
  * The pool grows to the highest number of threads that have needed one at the same time. Thread-safe.
  */
 final class RowCodec {
-    static final int COMPRESSION_LEVEL = 1;
-
     /** Loading this dictionary makes a context use none. */
     private static final byte[] EMPTY_DICTIONARY = new byte[0];
 
-    private static final Deque<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedDeque<>();
     private static final Deque<ZstdDecompressCtx> IDLE_DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
     private RowCodec() {}
-
-    static Bytes compressRow(Bytes plain, int dictionaryId, @Nullable ZstdDictCompress dictionary) {
-        ZstdCompressCtx idle = IDLE_COMPRESSORS.poll();
-        ZstdCompressCtx context = idle != null
-                ? idle
-                : new ZstdCompressCtx()
-                        .setLevel(COMPRESSION_LEVEL)
-                        .setMagicless(true)
-                        .setDictID(false)
-                        .setContentSize(false);
-        try {
-            if (dictionary == null) {
-                context.loadDict(EMPTY_DICTIONARY);
-            } else {
-                context.loadDict(dictionary);
-            }
-            Bytes header = new RowHeader(dictionaryId, plain.length()).encode();
-            return DirectBuffers.transformBytes(
-                    plain, header.length() + (int) Zstd.compressBound(plain.length()), (output, input) -> {
-                        output.put(header.array(), header.offset(), header.length());
-                        return header.length() + context.compress(output, input);
-                    });
-        } finally {
-            IDLE_COMPRESSORS.push(context);
-        }
-    }
 
     /** {@code dictionary} must be the one that the header of {@code compressed} names. */
     static Bytes decompressRow(Bytes compressed, @Nullable ZstdDictDecompress dictionary) {

@@ -1,6 +1,5 @@
 package io.sentinelsync.stream.compression;
 
-import com.github.luben.zstd.ZstdDictCompress;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
@@ -8,7 +7,6 @@ import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.stream.RowHeader;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -22,7 +20,8 @@ public final class RowCompressor {
     /** The header and the frame take about a quarter of a row of this size. */
     private static final int MIN_ROW_BYTES = 64;
 
-    private record Dictionary(int id, ZstdDictCompress content) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Dictionary(int id, byte[] content) {}
 
     private final StreamId streamId;
     private final Metadata metadata;
@@ -54,9 +53,9 @@ public final class RowCompressor {
         if (dictionary == null && dictionariesByTable.size() < DictionaryTrainer.MAX_DICTIONARY_COUNT) {
             trainer.addSample(table, plain);
         }
-        Bytes compressed = dictionary == null
-                ? RowCodec.compressRow(plain, RowHeader.NO_DICTIONARY, null)
-                : RowCodec.compressRow(plain, dictionary.id(), dictionary.content());
+        Bytes compressed = dictionary == null || plain.length() > CompressionContext.MAX_DICTIONARY_ROW_BYTES
+                ? CompressionContext.compressWithoutDictionary(plain)
+                : CompressionContext.compressWithDictionary(plain, dictionary.id(), dictionary.content());
         return compressed.length() < plain.length() ? compressed : plain;
     }
 
@@ -64,8 +63,7 @@ public final class RowCompressor {
         for (RowDictionary stored : RowDictionary.listDictionaries(metadataView, streamId)) {
             dictionariesByTable.computeIfAbsent(stored.table(), table -> {
                 trainer.discardSamples(table);
-                return new Dictionary(
-                        stored.id(), new ZstdDictCompress(stored.decodeContent(), RowCodec.COMPRESSION_LEVEL));
+                return new Dictionary(stored.id(), stored.decodeContent());
             });
         }
         loadedMetadataVersion = metadataView.getVersion();

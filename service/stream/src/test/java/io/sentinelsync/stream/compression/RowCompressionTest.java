@@ -47,6 +47,43 @@ class RowCompressionTest {
     }
 
     @Test
+    void restoresRowsWhenDictionariesOutnumberIdleContexts() {
+        List<String> tables = List.of("orders", "tasks");
+        for (String table : tables) {
+            IntStream.range(0, TRAINING_ROW_COUNT)
+                    .forEach(index -> compressor.compressRow(BUCKET, table, createTableRow(table, index)));
+        }
+        // Each compressor has its own copies of the dictionaries, and so needs its own contexts.
+        for (int index = 0; index < 2 * CompressionContext.MAX_IDLE_COUNT; index++) {
+            String table = tables.get(Integer.bitCount(index) % 2);
+            Bytes plain = createTableRow(table, index);
+            Bytes stored = createCompressor(Runnable::run).compressRow(BUCKET, table, plain);
+
+            assertThat(getDictionaryId(stored)).isNotEqualTo(RowHeader.NO_DICTIONARY);
+            assertThat(decompressor.decompressRow(stored)).isEqualTo(plain);
+        }
+    }
+
+    @Test
+    void usesDictionaryUpToItsRowSizeLimit() {
+        int dictionaryId = getDictionaryId(writeRows(compressor, "orders"));
+        int maxBytes = CompressionContext.MAX_DICTIONARY_ROW_BYTES;
+        Bytes text = Bytes.fromUtf8(createRow(0).toUtf8().repeat(200));
+        byte[] incompressible = new byte[maxBytes];
+        new Random(1).nextBytes(incompressible);
+
+        Bytes atLimit = compressor.compressRow(BUCKET, "orders", text.slice(1, maxBytes));
+        Bytes aboveLimit = compressor.compressRow(BUCKET, "orders", text.slice(1, maxBytes + 1));
+
+        assertThat(getDictionaryId(atLimit)).isEqualTo(dictionaryId);
+        assertThat(decompressor.decompressRow(atLimit)).isEqualTo(text.slice(1, maxBytes));
+        assertThat(getDictionaryId(aboveLimit)).isEqualTo(RowHeader.NO_DICTIONARY);
+        assertThat(decompressor.decompressRow(aboveLimit)).isEqualTo(text.slice(1, maxBytes + 1));
+        assertThat(compressor.compressRow(BUCKET, "orders", Bytes.wrap(incompressible)))
+                .isEqualTo(Bytes.wrap(incompressible));
+    }
+
+    @Test
     void usesDictionaryOnlyOnceItIsInMetadataAndKeepsFirstOfTwoNodes() {
         List<Runnable> trainingTasks = new ArrayList<>();
         RowCompressor first = createCompressor(trainingTasks::add);
@@ -173,6 +210,10 @@ class RowCompressionTest {
                 {"id":%d,"status":"scheduled","priority":"normal","customer_reference":"%x","address":"12 Große Straße",\
                 "instructions":"Ring the bell at the side entrance","notes":"none none none none none none none none"}\
                 """.formatted(id, new Random(id).nextLong()));
+    }
+
+    private static Bytes createTableRow(String table, int id) {
+        return Bytes.fromUtf8(createRow(id).toUtf8().replace("none", table));
     }
 
     private static int getDictionaryId(Bytes row) {
