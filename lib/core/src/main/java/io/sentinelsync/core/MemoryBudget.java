@@ -7,8 +7,10 @@ import java.util.Arrays;
  * in docs/configuration.md lists the same shares.
  */
 public enum MemoryBudget {
-    /** Changes, snapshot chunks and entries in flight. Source replies and cached row locations add two thirds. */
-    REPLICATION(8, 192L << 20, 5.0 / 3),
+    /** Changes, snapshot chunks and entries in flight. Source replies add a third. */
+    REPLICATION(8, 192L << 20, 4.0 / 3),
+    /** The row locations of recently written documents, for all streams of which the node is a member. */
+    LOCATION_CACHE(32, 256L << 20, 1),
     /** Events that the spool's disk has not taken yet. The read-ahead of a split cursor on MongoDB adds 9/16. */
     SPOOL(17, 56L << 20, 25.0 / 16),
     /** Recent entries for feeds. The batches that a storage node receives take as much again. */

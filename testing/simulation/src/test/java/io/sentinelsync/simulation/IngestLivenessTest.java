@@ -154,7 +154,7 @@ class IngestLivenessTest extends ScenarioTestBase {
     void addsNoDelayToThatOfLaggingReaders() {
         stream.getLeader().crashLeader();
         source.paddingBytes = 100_000;
-        simulation.limits = new ResourceLimits(8 << 20, 8 << 20, 1 << 20);
+        simulation.limits = new ResourceLimits(8 << 20, 8 << 20);
         simulation.fetchBytes = 4 << 20;
         stream.electLeader();
         raiseLag(spools, 2);

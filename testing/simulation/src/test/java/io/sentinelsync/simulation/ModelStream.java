@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.index.LocationCache;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
@@ -33,6 +34,7 @@ final class ModelStream implements IndexReader {
 
     private final Simulation simulation;
     private final NavigableMap<Bytes, Bytes> index = new TreeMap<>();
+    private final LocationCache locations;
     private AppliedState state = AppliedState.INITIAL;
     private long lastLogIndex;
     private ModelLeader leader;
@@ -48,6 +50,8 @@ final class ModelStream implements IndexReader {
     ModelStream(Simulation simulation, int ownerMask, CollectionFilter collections) {
         this.simulation = simulation;
         id = StreamId.generate(simulation.loop.getRandom());
+        locations = new LocationCache(id.value());
+        locations.setMaxBytes(512);
         revisions.add(new ModelRules(id, 0, collections, ownerMask, Map.of()));
         checker = new PromiseChecker(simulation.source, revisions);
     }
@@ -111,6 +115,7 @@ final class ModelStream implements IndexReader {
             return false;
         }
         entry.indexChanges().forEach(change -> index.compute(change.key(), (key, previous) -> change.value()));
+        entry.indexChanges().forEach(locations::applyChange);
         boolean dropsRules =
                 !next.head().rules().isChanging() && state.head().rules().isChanging();
         state = next;
@@ -126,6 +131,11 @@ final class ModelStream implements IndexReader {
     @Override
     public Bytes readValue(Bytes key) {
         return index.get(key);
+    }
+
+    @Override
+    public boolean isKnownUnmoved(Bytes key, Bytes record) {
+        return locations.hasSameLocations(key, record);
     }
 
     @Override

@@ -57,7 +57,7 @@ final class RandomScenario {
 
     Simulation runScenario() {
         RandomGenerator random = loop.getRandom();
-        simulation.limits = new ResourceLimits(200L << random.nextInt(8), 4000L << random.nextInt(4), 512);
+        simulation.limits = new ResourceLimits(200L << random.nextInt(8), 4000L << random.nextInt(4));
         simulation.workerLimits = new WorkerLimits(
                 4000L << random.nextInt(4), 1 + random.nextInt(4), loop.drawElement(List.of(0L, 0L, 10_000L)));
         // Some clusters stay at feature level 1, and some leave it during the run.

@@ -40,7 +40,7 @@ final class Simulation {
     long fetchBytes;
 
     /** Small enough that a snapshot takes many chunks and entries. */
-    ResourceLimits limits = new ResourceLimits(1000, 4000, 512);
+    ResourceLimits limits = new ResourceLimits(1000, 4000);
 
     WorkerLimits workerLimits = new WorkerLimits(4000, 2, 0);
 

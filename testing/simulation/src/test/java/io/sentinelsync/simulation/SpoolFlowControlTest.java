@@ -35,7 +35,7 @@ class SpoolFlowControlTest extends ScenarioTestBase {
         super(seed);
         simulation.segmentBytes = 4 << 20;
         simulation.fetchBytes = 2 << 20;
-        simulation.limits = new ResourceLimits(8 << 20, 8 << 20, 1 << 20);
+        simulation.limits = new ResourceLimits(8 << 20, 8 << 20);
         simulation.startSpools();
     }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Single behaviors of a stream. The checker verifies every entry while they run. */
 class StreamScenarioTest extends ScenarioTestBase {
     private static final int UNSERVED_OWNER = 4;
-    private static final ResourceLimits LARGE_LIMITS = new ResourceLimits(1 << 22, 1 << 22, 1 << 22);
+    private static final ResourceLimits LARGE_LIMITS = new ResourceLimits(1 << 22, 1 << 22);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

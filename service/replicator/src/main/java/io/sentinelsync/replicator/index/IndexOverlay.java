@@ -32,7 +32,7 @@ public final class IndexOverlay {
 
         /** Reads the value that {@code nextRecord} will replace, if that is likely to be needed. */
         public void readValue(Bytes key, @Nullable Bytes nextRecord) {
-            if (!isKnownUnmoved(key, nextRecord)) {
+            if (!appliedIndex.isKnownUnmoved(key, nextRecord)) {
                 values.put(key, Optional.ofNullable(appliedIndex.readValue(key)));
             }
         }
@@ -84,7 +84,6 @@ public final class IndexOverlay {
     }
 
     private final IndexReader appliedIndex;
-    private final LocationCache locations;
     private final Map<Bytes, IndexChange> pendingChanges = new HashMap<>();
     private final Queue<Prefetch> openPrefetches = new ConcurrentLinkedQueue<>();
 
@@ -98,18 +97,14 @@ public final class IndexOverlay {
     private volatile long releasedEntryCount;
     private @Nullable Prefetch currentPrefetch;
 
-    public IndexOverlay(IndexReader appliedIndex, long hashSeed) {
+    public IndexOverlay(IndexReader appliedIndex) {
         this.appliedIndex = appliedIndex;
-        locations = new LocationCache(hashSeed);
-    }
-
-    public void setCacheBytes(long cacheBytes) {
-        locations.setMaxBytes(cacheBytes);
     }
 
     /** Returns whether {@code key} is known, without a read, to have rows at the locations of {@code record}. */
     public boolean isKnownUnmoved(Bytes key, @Nullable Bytes record) {
-        return locations.hasSameLocations(key, record);
+        // For a key with a pending change, readValue needs no read either.
+        return !pendingChanges.containsKey(key) && appliedIndex.isKnownUnmoved(key, record);
     }
 
     public @Nullable Bytes readValue(Bytes key) {
@@ -144,9 +139,6 @@ public final class IndexOverlay {
     public void addChange(IndexChange change) {
         nextEntry.add(change);
         pendingChanges.put(change.key(), change);
-        if (IndexKeys.isDocumentKey(change.key())) {
-            locations.putRecord(change.key(), change.value());
-        }
     }
 
     /** Returns the changes since the last call, for the next entry. */

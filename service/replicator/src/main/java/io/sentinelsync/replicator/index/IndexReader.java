@@ -9,6 +9,11 @@ public interface IndexReader {
     @Nullable
     Bytes readValue(Bytes key);
 
+    /** Returns true only if the record of {@code key} has the row locations of {@code record}. Reads no file, so false is always allowed. */
+    default boolean isKnownUnmoved(Bytes key, @Nullable Bytes record) {
+        return false;
+    }
+
     /** Returns a new map of the first {@code maxCount} entries from {@code start} to {@code end}, exclusive. */
     NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount);
 }

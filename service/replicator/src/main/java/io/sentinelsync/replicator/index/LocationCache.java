@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * needs no index read. A general cache would take ten times that, in objects that the garbage collector must trace.
  *
  * <p>A key's hash selects a set of slots, most recent first. A slot holds an 8-bit tag of the key, unique in its set,
- * and a 56-bit hash of key and locations. Only the thread that writes the cache can rely on a result; other threads
- * must treat it as a hint.
+ * and a 56-bit hash of key and locations. One thread writes the cache. Another thread can rely on a
+ * result if the last write of that key happened before its call: a concurrent write of another key only moves or evicts
+ * whole slots.
  */
-final class LocationCache {
+public final class LocationCache {
     private static final int SET_SIZE = 4;
     private static final int INITIAL_SLOT_COUNT = 16;
     private static final long TAG_MASK = 0xFFL << 56;
@@ -25,11 +26,11 @@ final class LocationCache {
     private long insertionCount;
 
     /** A random {@code seed} keeps the writers of documents from constructing a collision. */
-    LocationCache(long seed) {
+    public LocationCache(long seed) {
         hasher = Hashing.xxh3_64(seed);
     }
 
-    void setMaxBytes(long maxBytes) {
+    public void setMaxBytes(long maxBytes) {
         maxSlotCount = Longs.constrainToRange(maxBytes / Long.BYTES, INITIAL_SLOT_COUNT, 1 << 27);
         if (slots.length > maxSlotCount) {
             slots = new long[INITIAL_SLOT_COUNT];
@@ -38,7 +39,7 @@ final class LocationCache {
     }
 
     /** Returns true only if the last record of {@code key} has the rows of {@code record}, their hashes apart. */
-    boolean hasSameLocations(Bytes key, @Nullable Bytes record) {
+    public boolean hasSameLocations(Bytes key, @Nullable Bytes record) {
         if (!IndexRecords.hasRows(record)) {
             return false;
         }
@@ -52,6 +53,13 @@ final class LocationCache {
             }
         }
         return false;
+    }
+
+    /** Records {@code change} if it is one of a document. */
+    public void applyChange(IndexChange change) {
+        if (IndexKeys.isDocumentKey(change.key())) {
+            putRecord(change.key(), change.value());
+        }
     }
 
     void putRecord(Bytes key, @Nullable Bytes record) {

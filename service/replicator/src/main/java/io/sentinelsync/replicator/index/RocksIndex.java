@@ -14,10 +14,12 @@ import io.sentinelsync.rocksdb.RocksStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyOptions;
 import org.slf4j.Logger;
@@ -39,14 +41,21 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     private final Path directory;
     private final Path databaseDirectory;
     private final Executor backgroundExecutor;
+    private final LongSupplier locationCacheBytes;
     private final WriteBehindBuffer buffer;
 
     private volatile RocksStore store;
     private volatile KeyFilter keyFilter;
     private volatile boolean isCorrupted;
 
-    /** Opens the index in {@code directory}. A corrupted one is emptied, and the log or a peer then rebuilds it. */
-    public RocksIndex(RocksResources resources, Path directory, Executor backgroundExecutor) throws IOException {
+    /** Every member fills it, so that a new leader starts with the documents that its predecessor has written. */
+    private volatile LocationCache locations = createLocationCache();
+
+    /** Opens the index in {@code directory}. A corrupted one is emptied, and the log or a peer then rebuilds it. {@code locationCacheBytes} is read at each write. */
+    public RocksIndex(
+            RocksResources resources, Path directory, Executor backgroundExecutor, LongSupplier locationCacheBytes)
+            throws IOException {
+        this.locationCacheBytes = locationCacheBytes;
         this.backgroundExecutor = backgroundExecutor;
         buffer = new WriteBehindBuffer(BATCH_BYTES, backgroundExecutor, this::writeBatch);
         this.resources = resources;
@@ -78,6 +87,11 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     }
 
     @Override
+    public boolean isKnownUnmoved(Bytes key, @Nullable Bytes record) {
+        return locations.hasSameLocations(key, record);
+    }
+
+    @Override
     public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
         buffer.drainRange(start, end);
         NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
@@ -94,6 +108,8 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     /** Applies {@code changes} atomically and in order. They are durable after the next {@link #flush}. */
     public void writeChanges(Iterable<IndexChange> changes) {
         keyFilter.addChanges(changes);
+        locations.setMaxBytes(locationCacheBytes.getAsLong());
+        changes.forEach(locations::applyChange);
     }
 
     public void flush() {
@@ -112,6 +128,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     /** Moves the checkpoint in {@code sourceDirectory} into use, or empties the index if it is null. */
     public void replaceDatabase(@Nullable Path sourceDirectory) throws IOException {
+        locations = createLocationCache();
         buffer.discardChanges();
         store.close();
         deleteDatabase();
@@ -141,6 +158,10 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private static LocationCache createLocationCache() {
+        return new LocationCache(new SecureRandom().nextLong());
     }
 
     /** Most lookups are for documents outside the stream's rules, so the memtable has a Bloom filter too. */

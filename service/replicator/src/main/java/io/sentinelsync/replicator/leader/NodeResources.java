@@ -50,8 +50,7 @@ public final class NodeResources implements AutoCloseable {
         }
         return new ResourceLimits(
                 Math.min(getStageBytes(), MAX_APPEND_BYTES),
-                Math.max(1, settings.memoryBytes() / 6 / Math.max(1, scanningStreams.size())),
-                getStageBytes());
+                Math.max(1, settings.memoryBytes() / 6 / Math.max(1, scanningStreams.size())));
     }
 
     void releaseShare(StreamId streamId) {
@@ -59,7 +58,7 @@ public final class NodeResources implements AutoCloseable {
         scanningStreams.remove(streamId);
     }
 
-    /** Returns one stream's memory for evaluation, for appends or for its cache. */
+    /** Returns one stream's memory for evaluation or for appends. */
     private long getStageBytes() {
         return Math.max(1, settings.memoryBytes() / 3 / Math.max(1, ledStreams.size()));
     }

@@ -6,9 +6,8 @@ package io.sentinelsync.replicator.protocol;
  *
  * @param appendBytes the size of uncommitted entries at which the stream stops fetching and merging
  * @param scanBytes the size of the rows that are being fetched or wait for their barrier. Digests take up to half as much again
- * @param cacheBytes the size of the cache of row locations
  */
-public record ResourceLimits(long appendBytes, long scanBytes, long cacheBytes) {
+public record ResourceLimits(long appendBytes, long scanBytes) {
     static final int MAX_ENTRY_BYTES = 2 << 20;
 
     /** Returns the size at which pending data becomes an entry of its own. */

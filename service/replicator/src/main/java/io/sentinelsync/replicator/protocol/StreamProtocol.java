@@ -79,8 +79,7 @@ public final class StreamProtocol {
         this.effects = effects;
         this.limits = limits;
         long stallTimeoutNanos = settings.stallTimeout().toNanos();
-        index = new IndexOverlay(appliedIndex, random.nextLong());
-        index.setCacheBytes(limits.cacheBytes());
+        index = new IndexOverlay(appliedIndex);
         sequencer = new Sequencer(ruleSet, applied.progress(), index);
         log = new LogWriter(applied, sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), nowNanos);
@@ -263,7 +262,6 @@ public final class StreamProtocol {
 
     public void setLimits(ResourceLimits newLimits) {
         limits = newLimits;
-        index.setCacheBytes(limits.cacheBytes());
     }
 
     /** Stops reading and merging chunks while the readers of the log are too far behind. */

@@ -15,6 +15,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.DiskBudget;
+import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -235,7 +236,8 @@ public final class ReplicatorService implements AutoCloseable {
             var index = new RocksIndex(
                     rocksResources,
                     getDirectory(stream.id()),
-                    context.resources().getBlockingPool());
+                    context.resources().getBlockingPool(),
+                    () -> MemoryBudget.LOCATION_CACHE.getBytes() / Math.max(1, members.size()));
             members.put(stream.id(), StreamMember.open(context, feedServer, index, stream, placement));
         }
     }

@@ -17,7 +17,7 @@ final class IndexOverlayTest implements IndexReader {
     private static final Bytes SECOND = Bytes.fromUtf8("second");
 
     private final NavigableMap<Bytes, Bytes> applied = new TreeMap<>();
-    private final IndexOverlay overlay = new IndexOverlay(this, 0);
+    private final IndexOverlay overlay = new IndexOverlay(this);
     private int readCount;
 
     @Override

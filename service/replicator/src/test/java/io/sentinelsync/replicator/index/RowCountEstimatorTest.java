@@ -36,7 +36,7 @@ class RowCountEstimatorTest implements IndexReader {
 
     @BeforeEach
     void openIndex(@TempDir Path directory) throws IOException {
-        index = new RocksIndex(resources, directory, Runnable::run);
+        index = new RocksIndex(resources, directory, Runnable::run, () -> 1 << 20);
     }
 
     @AfterEach

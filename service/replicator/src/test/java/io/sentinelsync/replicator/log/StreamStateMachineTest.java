@@ -13,7 +13,9 @@ import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.RocksIndex;
+import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
@@ -200,7 +202,7 @@ class StreamStateMachineTest {
         log.close();
         Path snapshot = directory.resolve("snapshot");
         long snapshotIndex = stateMachine.writeRaftSnapshot(snapshot);
-        var otherIndex = new RocksIndex(resources, directory.resolve("other"), Runnable::run);
+        var otherIndex = new RocksIndex(resources, directory.resolve("other"), Runnable::run, () -> 1 << 20);
 
         try (var other = new StreamStateMachine(otherIndex, MAX_LOG_BYTES, Runnable::run, owner)) {
             other.installRaftSnapshot(snapshot);
@@ -230,7 +232,7 @@ class StreamStateMachineTest {
     }
 
     private void openLog() throws IOException {
-        index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run);
+        index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20);
         stateMachine = new StreamStateMachine(index, MAX_LOG_BYTES, Runnable::run, owner);
         log = host.openLog(1, List.of(new Member(NODE_ID, rpc.getAddress())), true, stateMachine);
         feed = new LogFeedSource(stateMachine::getFeedHead, () -> Optional.of(log));
@@ -285,6 +287,6 @@ class StreamStateMachineTest {
     }
 
     private static Bytes encodeVersion(long version) {
-        return Bytes.fromUtf8("version " + version);
+        return IndexRecords.encodeRows(List.of(new Row("", Bytes.EMPTY, Bytes.EMPTY, version)));
     }
 }

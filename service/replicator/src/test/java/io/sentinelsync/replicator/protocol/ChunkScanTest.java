@@ -34,12 +34,10 @@ class ChunkScanTest {
         // The index has the deleted documents 1 and 5, and the chunk has 2, 4 and 6.
         Bytes record = IndexRecords.encodeRejection("cause");
         var records = new TreeMap<>(Map.of(encodeKey(1), record, encodeKey(5), record));
-        var index = new IndexOverlay(
-                Reflection.newProxy(
-                        IndexReader.class,
-                        (proxy, method, arguments) ->
-                                new TreeMap<>(records.subMap((Bytes) arguments[0], (Bytes) arguments[1]))),
-                1);
+        var index = new IndexOverlay(Reflection.newProxy(
+                IndexReader.class,
+                (proxy, method, arguments) ->
+                        new TreeMap<>(records.subMap((Bytes) arguments[0], (Bytes) arguments[1]))));
         var ranges = new PendingRanges();
         ranges.addRange(RANGE);
         EncodedChunk chunk = encodeChunk(100, 2, 4, 6);

@@ -34,8 +34,7 @@ class SequencerTest {
         }
     };
 
-    private final Sequencer sequencer =
-            new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX, 0));
+    private final Sequencer sequencer = new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX));
 
     @BeforeEach
     void publishFirstCheckpoint() {
@@ -88,7 +87,7 @@ class SequencerTest {
     }
 
     private static int computeBucketChecksum(String... contents) {
-        var newSequencer = new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX, 0));
+        var newSequencer = new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX));
         List.of(contents).forEach(content -> newSequencer.applyChange(createDocument(content, "bucket")));
         return newSequencer.finishEntry(0, null).operations().stream()
                 .mapToInt(Operation::checksum)

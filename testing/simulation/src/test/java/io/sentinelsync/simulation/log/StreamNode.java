@@ -110,7 +110,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         StreamPlacement placement = awaitPlacement();
         ExecutorService flusher = Executors.newCachedThreadPool(DaemonThreads.createFactory("index-flush-%d"));
         services.register(flusher::shutdown);
-        var index = new RocksIndex(rocks, directory.resolve("index"), flusher);
+        var index = new RocksIndex(rocks, directory.resolve("index"), flusher, () -> 1 << 20);
         stateMachine = addService(new StreamStateMachine(index, MAX_LOG_BYTES, flusher, this));
         publisher = addService(FeedServer.start(client, meters))
                 .addStream(
