@@ -43,7 +43,7 @@ One profile of all 36 processes for each build, in the fifth minute of load and 
 | Total | 28.1 | 27.1 |
 
 Compressing and decompressing rows costs 2.6 cores, which is most of what it saves in LZ4 and flushes. The benchmark's text gains nothing from a dictionary.
-The bytes written per source byte rose from 36.5 to about 40, against a target of 15. Entries that are appended ahead of their checkpoint add a fifth on one stream; the rest is not attributed.
+The bytes written per source byte rose from 36.5 to about 40, against a target of 15. Entries that are appended ahead of their checkpoint add a fifth on one stream; the rest was [later found](event-to-disk.md) to be mostly an error of the counter.
 
 ## Failures and twice the writes
 
