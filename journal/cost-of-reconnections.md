@@ -1,9 +1,9 @@
-# The cost of reconnections
+# The cost of reconnections, and isolation
 
 ## Problem
 
 [Behind HAProxy](probes-under-congestion.md#the-peak), a crash or pause at the peak missed every target, and the traces blamed threads that waited for a core.
-**The changes below help a restart and a pause. They do not improve a crash measurably, and no target is shown to be met at the peak.**
+**The changes below help a restart, a pause and a write to a global bucket. They do not improve a crash measurably, and no target is shown to be met at the peak.**
 
 ## Method
 
@@ -11,7 +11,7 @@ Half of `peak.yaml`, with all its 833 edits/s and 4% of the hot data, ran on six
 Each machine had one full and two gateway-only nodes and the peak's 33,000 clients, which left about three cores idle. A failed machine's clients had five machines to go to instead of eleven, so
 **each survivor got 2.2 times the peak's reconnections**, and the latencies are worse than the peak's.
 
-Each run killed machine 5 and started it again. It restarted machine 6 gracefully 43 s after the kill, and paused machine 2 another 52 s later. Each variant ran **once**, on the same machines, and no run had a violation.
+Each run killed machine 5 and started it again. It restarted machine 6 gracefully 43 s after the kill, and paused machine 2 another 52 s later. Each variant ran **once**, on the same machines, and none of these runs had a violation.
 By the time of the pause, the three machines that had never restarted were near their limit of file descriptors. They and the overloaded ones refused 8,000 to 25,000 connects, so that fault's figures include retries.
 
 ## Attribution
@@ -57,6 +57,24 @@ The first four ran together. The counters separate them only in part.
 | Calls for each reconnection: kill; restart | 1.7; 3.8 | | 0.9; 0.9 | 0.8; 1.1 |
 
 The weight has a price. In a calculation of a rolling restart of twelve machines, 45 s apart, the fullest node holds 1.85 times its share instead of 1.78.
+
+## Isolation
+
+One run on the same machines had no node fault, and switched two experiments on and off by the clock. The target is a p99 of 100 ms, and a quiet period had 90.
+
+| Clients on a data-centre link; p99 / max in ms | As before | With the experiment |
+|---|---|---|
+| One write of 3 KB to a bucket that 182,000 clients read, 10 s; twice each, alternately | 1,638 / 3,113; 1,491 / 3,504 | 245 / 770; 123 / 226 |
+| 42,000 clients return within 25 s | 157 / 310 | 114 / 304 |
+| A stream catches up after a pause of 15 s | 103 / 168 | |
+| A re-snapshot; a first snapshot beside it | 614 / 971; 680 / 1,051 | |
+
+- **The global write was the worst.** The machines dropped 140,000 to 280,000 packets, and one HAProxy took a healthy node for failed. `FanOutPacer` spreads such a write over 3 s, and no packet was then dropped. The price is that
+  the write takes that long to reach the last client, also on a network that could carry the burst. The experiment had a minimum of 16 sessions for each tick; the class has 32, which makes no difference at this size.
+- **In the mass reconnection**, a rule set had about one connect in each tick, so connects shared nothing and made 7.9 calls each. Waiting up to 500 ms for eight of them gave 4.8 calls, and raised the median catch-up from 0.55 to 0.74 s.
+  It is not kept: it ran once and second, and it would delay every lone connect.
+- **The snapshots' figures measure the simulator.** Its write p99 rose to hundreds of milliseconds, and the traces put 77% of the run's tail on the source. The re-snapshot of 530 MB took 98 s, mostly on idle service machines, for a reason that was not established.
+  It ended 0.2 s after the benchmark's drain, so the run had **10,000 violations of `final_convergence`**, which is the number of that stream's clients, and no other violation. An earlier attempt gave no result, because its scans timed out.
 
 ## What failed, and what was not tried
 

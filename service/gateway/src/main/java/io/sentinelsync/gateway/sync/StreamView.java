@@ -18,7 +18,6 @@ import io.sentinelsync.stream.feed.BucketFeed;
 import io.sentinelsync.stream.feed.BucketListener;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,11 +53,7 @@ final class StreamView implements BucketListener {
     private final Set<BucketState> unusedBuckets = new LinkedHashSet<>();
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Set<Session> checkpointWaiters = new LinkedHashSet<>();
-    /** The widely shared buckets whose subscribers were scheduled since the last tick. */
-    private final Set<BucketState> fannedOutBuckets = new HashSet<>();
-    /** Those of them that have changed again. They wait for the next tick, so that a burst needs few socket writes. */
-    private final Set<BucketState> deferredBuckets = new LinkedHashSet<>();
-
+    private final FanOutPacer fanOutPacer;
     private final OperationRetention retention = new OperationRetention();
     /** The ID of the last operation of each bucket that has unpublished ones. */
     private Map<BucketState, Long> unpublishedBuckets = new LinkedHashMap<>();
@@ -73,6 +68,7 @@ final class StreamView implements BucketListener {
         this.streamId = streamId;
         this.scheduler = scheduler;
         this.listener = listener;
+        this.fanOutPacer = new FanOutPacer(scheduler);
         this.decompressor = environment.decompressorFactory().apply(streamId);
         this.loader = new BucketLoader(environment.storage(), scheduler, environment.readFailureListener());
         this.resolvers = new StreamResolvers(environment.rulesCompiler(), scheduler, this::scheduleCheckpointWaiters);
@@ -135,6 +131,7 @@ final class StreamView implements BucketListener {
     void removeSession(Session session) {
         sessions.remove(session);
         checkpointWaiters.remove(session);
+        fanOutPacer.removeSession(session);
         if (!unprioritizedSessions.remove(session)) {
             feed.releaseUser(session.getUserKey());
         }
@@ -237,9 +234,7 @@ final class StreamView implements BucketListener {
 
     void onTick() {
         retention.onTick(head.checkpointId());
-        deferredBuckets.forEach(bucket -> scheduler.scheduleSessions(bucket.getSubscribers()));
-        deferredBuckets.clear();
-        fannedOutBuckets.clear();
+        fanOutPacer.onTick(sessions.size());
         retryFailedLoads();
         sendSubscriptions();
         unsubscribeUnusedBuckets();
@@ -256,11 +251,7 @@ final class StreamView implements BucketListener {
         Map<BucketState, Long> changedBuckets = unpublishedBuckets;
         unpublishedBuckets = new LinkedHashMap<>();
         changedBuckets.forEach((bucket, lastOpId) -> {
-            if (!bucket.isWidelyShared() || fannedOutBuckets.add(bucket)) {
-                scheduler.scheduleSessions(bucket.getSubscribers());
-            } else {
-                deferredBuckets.add(bucket);
-            }
+            fanOutPacer.scheduleSubscribers(bucket);
             if (lastOpId > head.checkpointId()) {
                 unpublishedBuckets.put(bucket, lastOpId);
             }

@@ -11,6 +11,7 @@ import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.StreamHead;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,35 @@ class IsolationTest {
 
         assertThat(client.receivedWrites).hasSize(2);
         assertThat(client.client.getOperationCount()).isEqualTo(3);
+    }
+
+    @Test
+    void spreadsWriteToAllClientsOverTicksWithoutDelayingConfirmationOrStarvingAnyClient() {
+        List<SimulatedClient> clients = connectClients(1_200);
+        SimulatedClient last = simulation.connectClient("last");
+        simulation.deliverMessages();
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("last");
+
+        int updatedCount = 0;
+        for (int tick = 0; tick < 40; tick++) {
+            source.writeDocument("notices", "id" + tick, "", "text");
+            simulation.cluster.publishCheckpoint();
+            simulation.advanceTime(RuleSetActor.TICK_INTERVAL.toMillis());
+            int previousCount = updatedCount;
+            updatedCount = (int) clients.stream()
+                    .filter(client -> client.client.getRows().containsKey("notices/id0"))
+                    .count();
+            assertThat(updatedCount - previousCount).isLessThan(clients.size() / 4);
+            if (tick == 15) {
+                assertThat(answer).isDone();
+                assertThat(last.client.getRows()).containsKey("notices/id0");
+                assertThat(updatedCount).isLessThan(clients.size());
+            }
+        }
+
+        assertThat(updatedCount).isEqualTo(clients.size());
+        simulation.deliverMessages();
+        assertThat(clients).allMatch(client -> client.client.getRows().size() == 40);
     }
 
     @Test
