@@ -36,6 +36,23 @@ class StreamScenarioTest extends ScenarioTestBase {
     }
 
     @Test
+    void endsDeposedLeaderWhileScanAppendsNothing() {
+        simulation.chunkDelay = Duration.ofSeconds(8);
+        ModelLeader deposed = stream.getLeader();
+        deposed.runOnLeader(nowNanos -> deposed.protocol.requestResnapshot(() -> {}, nowNanos));
+        loop.runFor(Duration.ofSeconds(2));
+
+        // The deposed leader keeps running, and appends a keepalive every second.
+        stream.electLeader();
+        loop.runFor(Duration.ofSeconds(2));
+        ModelLeader successor = stream.getLeader();
+        loop.runFor(Duration.ofSeconds(3));
+
+        assertThat(stream.getProgress().state()).isEqualTo(StreamState.RESNAPSHOTTING);
+        assertThat(stream.getLeader()).isSameAs(successor);
+    }
+
+    @Test
     void givesNoAnswerWhileStreamIsHeldBack() {
         stream.getLeader().pauseLeader(Duration.ofSeconds(10));
         source.putDocument(ORDERS, 1, FIRST_OWNER, false);

@@ -24,6 +24,7 @@ final class EntryAppender {
     private final long stallTimeoutNanos;
     private long logProgressNanos;
     private long appendedBytesSinceTimer;
+    private boolean hasAppended;
 
     EntryAppender(
             ReplicatorSettings settings,
@@ -52,6 +53,10 @@ final class EntryAppender {
     void markOldestCommitted(long nowNanos) {
         log.markOldestCommitted();
         logProgressNanos = nowNanos;
+    }
+
+    boolean hasAppended() {
+        return hasAppended;
     }
 
     long getTokenAgeNanos(long nowNanos) {
@@ -94,6 +99,7 @@ final class EntryAppender {
         if (log.getUncommittedCount() == 0) {
             logProgressNanos = nowNanos;
         }
+        hasAppended = true;
         scanner.logPlan();
         appendedBytesSinceTimer += sequencer.getPendingBytes();
         // Compression takes milliseconds, so only the large entries of a snapshot get it: no confirmation waits for

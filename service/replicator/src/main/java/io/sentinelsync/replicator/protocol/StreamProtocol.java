@@ -403,6 +403,11 @@ public final class StreamProtocol {
                 entries.appendEntry(nowNanos);
             }
         }
+        if (!entries.hasAppended() && !isStreaming) {
+            // The hash chain rejects a deposed leader only after an entry of its successor. A scan that finds no difference
+            // appends none, so the deposed leader's next keepalive would end this leader instead.
+            entries.appendEntry(nowNanos);
+        }
         if (snapshots.changeRulesIfDue(nowNanos)) {
             return;
         }
