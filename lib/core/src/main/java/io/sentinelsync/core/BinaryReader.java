@@ -3,6 +3,7 @@ package io.sentinelsync.core;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link BinaryWriter} wrote. Truncated input fails with MALFORMED_DATA. */
 public final class BinaryReader {
@@ -102,6 +103,10 @@ public final class BinaryReader {
             elements.add(elementReader.apply(this));
         }
         return elements;
+    }
+
+    public <T> @Nullable T readNullable(Function<BinaryReader, T> valueReader) {
+        return readBoolean() ? valueReader.apply(this) : null;
     }
 
     public List<String> readStrings() {

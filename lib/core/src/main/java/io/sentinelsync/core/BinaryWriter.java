@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes stored and wire formats. Fixed-width integers are big-endian, so non-negative ones sort as keys. */
 public final class BinaryWriter {
@@ -87,6 +88,15 @@ public final class BinaryWriter {
         writeVarLong(elements.size());
         for (T element : elements) {
             elementWriter.accept(element, this);
+        }
+        return this;
+    }
+
+    /** Writes whether {@code value} is present, and then the value. */
+    public <T> BinaryWriter writeNullable(@Nullable T value, BiConsumer<T, BinaryWriter> valueWriter) {
+        writeBoolean(value != null);
+        if (value != null) {
+            valueWriter.accept(value, this);
         }
         return this;
     }

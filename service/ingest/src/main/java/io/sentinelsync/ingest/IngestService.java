@@ -1,6 +1,5 @@
 package io.sentinelsync.ingest;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
@@ -9,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
@@ -50,6 +50,7 @@ import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Source;
@@ -72,13 +73,9 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs this node's spool while the metadata places one on it, and connects the node's streams to all spools. */
 public final class IngestService implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
-
     private final ClusterClient cluster;
     private final EventLog events;
     private final MeterRegistry meters;
@@ -105,7 +102,7 @@ public final class IngestService implements AutoCloseable {
     // Confined to the executor.
     private Map<StreamId, StreamFilter> streamFilters = Map.of();
     private CompletableFuture<?> metadataCall = completedFuture(null);
-    private @Nullable SpoolMeters spoolMeters;
+    private List<Gauge> spoolMeters = List.of();
     private long reportedEvictedCounter;
 
     /** The caller closes the arguments after this service. */
@@ -153,11 +150,7 @@ public final class IngestService implements AutoCloseable {
     }
 
     private SpoolNode getSpoolNode() {
-        SpoolNode current = running;
-        if (current == null) {
-            throw createNoSpoolError(cluster.nodeId());
-        }
-        return current;
+        return Optional.ofNullable(running).orElseThrow(() -> createNoSpoolError(cluster.nodeId()));
     }
 
     /** Only a spool of an unknown format stops the node. After a failure of the disk, the next period tries again. */
@@ -221,7 +214,7 @@ public final class IngestService implements AutoCloseable {
                     spoolSettings,
                     () -> computeMaxBytes(spool),
                     new SplittableRandom(new SecureRandom().nextLong()));
-            spoolMeters = new SpoolMeters(meters, current::getStatus);
+            spoolMeters = new SpoolMeters(meters, current::getStatus).registerGauges();
             running = current;
         } else {
             current.setStreamFilters(streamFilters);
@@ -238,7 +231,6 @@ public final class IngestService implements AutoCloseable {
                     CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()),
                     (collection, document) -> isSourceRefused || rules.mayYieldRows(collection, document)));
         } catch (ServiceException e) {
-            LOG.debug("The spool does not serve streamId={}.", stream.id(), e);
             return Optional.empty();
         }
     }
@@ -268,7 +260,7 @@ public final class IngestService implements AutoCloseable {
         SpoolNode current = running;
         if (current != null) {
             running = null;
-            requireNonNull(spoolMeters).close();
+            spoolMeters.forEach(meters::remove);
             current.close();
         }
     }
@@ -320,13 +312,8 @@ public final class IngestService implements AutoCloseable {
         }
 
         @Override
-        public boolean hasFeatureLevel3() {
-            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_3);
-        }
-
-        @Override
         public long createReadId() {
-            return nextReadId.getAndIncrement();
+            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_3) ? nextReadId.getAndIncrement() : 0;
         }
 
         @Override
@@ -379,13 +366,9 @@ public final class IngestService implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes) {
-            return supplyAsync(() -> convertToFeatureLevel(traceBumps(cursor.fetchBatch(targetBytes))), pool);
-        }
-
-        @Override
-        public boolean hasAdvanced() {
-            return cursor.hasAdvanced();
+        public CompletableFuture<Batch> fetchBatch(long targetBytes) {
+            return supplyAsync(
+                    () -> new Batch(prepareEvents(cursor.fetchBatch(targetBytes)), cursor.hasAdvanced()), pool);
         }
 
         @Override
@@ -393,19 +376,7 @@ public final class IngestService implements AutoCloseable {
             cursor.close();
         }
 
-        /** A node of an earlier release cannot decode the mark of an insert in a spool's events. */
-        private List<ChangeEvent> convertToFeatureLevel(List<ChangeEvent> batch) {
-            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_4)
-                    ? batch
-                    : batch.stream()
-                            .map(event -> event instanceof ChangeEvent.DocumentChange change
-                                    ? new ChangeEvent.DocumentChange(
-                                            change.collection(), change.key(), change.document())
-                                    : event)
-                            .toList();
-        }
-
-        private List<ChangeEvent> traceBumps(List<ChangeEvent> batch) {
+        private List<ChangeEvent> prepareEvents(List<ChangeEvent> batch) {
             long nowNanos = System.nanoTime();
             for (ChangeEvent event : batch) {
                 if (event instanceof ChangeEvent.SentinelChange change
@@ -414,7 +385,14 @@ public final class IngestService implements AutoCloseable {
                     trace.recordEvent(TracePoint.BUMP_READ, bump.getCheckpointId(), 0, nowNanos);
                 }
             }
-            return batch;
+            // A node of an earlier release cannot decode the mark of an insert in a spool's events.
+            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_4)
+                    ? batch
+                    : batch.stream()
+                            .map(event -> event instanceof DocumentChange change
+                                    ? new DocumentChange(change.collection(), change.key(), change.document())
+                                    : event)
+                            .toList();
         }
     }
 }

@@ -181,7 +181,8 @@ class StoredEncodingTest {
         var writer = new BinaryWriter();
         EventCodec.writeEvents(events, writer);
 
-        assertThat(EventCodec.readEvents(new BinaryReader(writer.toBytes()))).isEqualTo(events);
+        assertThat(EventCodec.PLAIN.decoder().apply(new BinaryReader(writer.toBytes())))
+                .isEqualTo(events);
         StoredSamples.assertLinesUnchanged(
                 "spool-events.txt", List.of(writer.toBytes().toString()));
     }

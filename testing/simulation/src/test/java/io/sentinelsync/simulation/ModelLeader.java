@@ -31,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -270,19 +271,20 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         reportOutcome(
                 opened.fetchBatch(Math.max(
                                 simulation.fetchBytes, 64L << loop.getRandom().nextInt(10)))
-                        .thenApply(changes -> {
-                            List<StreamEvent> events = evaluator.evaluateEvents(changes);
+                        .thenApply(batch -> {
+                            List<StreamEvent> events = evaluator.evaluateEvents(batch.events());
                             StreamEvent.prefetchRecords(events, prefetch);
-                            return events;
+                            return Map.entry(events, batch.hasAdvanced());
                         }),
-                (events, nowNanos) -> {
+                (evaluated, nowNanos) -> {
+                    List<StreamEvent> events = evaluated.getKey();
                     if (simulation.defect == Defect.EVENT_APPLIED_TWICE
                             && !events.isEmpty()
                             && events.get(0) instanceof EvaluatedDocument
                             && loop.drawChance(0.05)) {
                         events.add(0, events.get(0));
                     }
-                    if (opened.hasAdvanced()) {
+                    if (evaluated.getValue()) {
                         protocol.onCursorAdvanced(cursorId, nowNanos);
                     }
                     if (simulation.defect == Defect.SCOPE_NAMES_OTHER_COLLECTION) {

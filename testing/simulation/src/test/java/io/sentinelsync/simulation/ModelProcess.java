@@ -10,7 +10,6 @@ import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.replicator.scan.ScanEnvironment;
 import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.rpc.RpcMethod;
-import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceException;
@@ -83,16 +82,12 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
             onOpened.accept(cursor);
             return new AsyncCursor() {
                 @Override
-                public CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes) {
+                public CompletableFuture<Batch> fetchBatch(long targetBytes) {
                     var commit = new CompletableFuture<Void>();
                     cursor.awaitCommit(() -> commit.complete(null));
-                    return commit.thenCompose(unused -> callSource(
-                            () -> cursor.fetchBatch(1 << loop.getRandom().nextInt(10))));
-                }
-
-                @Override
-                public boolean hasAdvanced() {
-                    return simulation.source.holdsCursors && simulation.source.advancesHeldCursors;
+                    return commit.thenCompose(unused -> callSource(() -> new Batch(
+                            cursor.fetchBatch(1 << loop.getRandom().nextInt(10)),
+                            simulation.source.holdsCursors && simulation.source.advancesHeldCursors)));
                 }
 
                 @Override
@@ -108,13 +103,8 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
     }
 
     @Override
-    public boolean hasFeatureLevel3() {
-        return simulation.chainsReads;
-    }
-
-    @Override
     public long createReadId() {
-        return ++simulation.lastReadId;
+        return simulation.chainsReads ? ++simulation.lastReadId : 0;
     }
 
     @Override

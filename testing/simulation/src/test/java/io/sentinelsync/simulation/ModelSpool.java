@@ -161,6 +161,16 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
                 });
     }
 
+    /** Sends one read that is not chained, as a stream of release 0.2.0 does. */
+    @SuppressWarnings("unchecked") // The name determines the types.
+    CompletableFuture<ReadReply> readEvents(ReadRequest request) {
+        RpcMethod<?, ?> method = handlers.keySet().stream()
+                .filter(each -> each.name().equals("ingest.readEvents") && each.version() == 1)
+                .findFirst()
+                .orElseThrow();
+        return handleRequest((RpcMethod<ReadRequest, ReadReply>) method, request);
+    }
+
     @Override
     public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
         handlers.put(method, handler);

@@ -3,8 +3,13 @@ package io.sentinelsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.SpoolMethods.ReadRequest;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.ChangeEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -90,6 +95,35 @@ class SpoolFlowControlTest extends ScenarioTestBase {
         assertConvergesWithoutResnapshot();
         assertThat(listNewOperations()).hasSize(writeCount);
         assertThat(simulation.lastReadId).isPositive();
+    }
+
+    @Test
+    void endsReplyAtLastSentinelEventAndSendsLaterEventsInNextReply() {
+        stream.getLeader().crashLeader();
+        // No request for a bump arrives, so the test writes the only sentinel events.
+        simulation.messageFaultProbability = 1;
+        loop.runFor(Duration.ofSeconds(1));
+        ModelSpool reader = spools.get(0);
+        SentinelId start = writeBump();
+        source.putDocument(ORDERS, 1, FIRST_OWNER, false);
+        SentinelId next = writeBump();
+        source.putDocument(ORDERS, 2, FIRST_OWNER, false);
+        loop.runFor(Duration.ofMillis(900));
+
+        StreamId rulesId = stream.getLatestRules().id();
+        var first = reader.readEvents(new ReadRequest(rulesId, start, null, 1 << 20, 0, 0));
+        simulation.runUntil(first::isDone);
+        var second =
+                reader.readEvents(new ReadRequest(rulesId, next, first.join().nextOffset(), 1 << 20, 0, 0));
+        simulation.runUntil(second::isDone);
+
+        assertThat(first.join().events()).hasSize(3).last().isInstanceOf(ChangeEvent.SentinelChange.class);
+        assertThat(second.join().events()).first().isInstanceOf(ChangeEvent.DocumentChange.class);
+    }
+
+    private SentinelId writeBump() {
+        source.repeatLastBump();
+        return SentinelDocument.parseId(source.getLastCommit().sentinel);
     }
 
     private void startContention(ModelSpool spool) {

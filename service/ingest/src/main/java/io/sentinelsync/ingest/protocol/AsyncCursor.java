@@ -7,11 +7,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** A {@link ChangeCursor} whose fetches return futures. One fetch is in progress at a time. */
 public interface AsyncCursor extends AutoCloseable {
-    /** Completes with the next events, or with none after a short wait. After a failure, the caller closes the cursor. */
-    CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes);
+    /** For {@code hasAdvanced}, see {@link ChangeCursor#hasAdvanced}. */
+    record Batch(List<ChangeEvent> events, boolean hasAdvanced) {
+        static final Batch EMPTY = new Batch(List.of(), false);
+    }
 
-    /** See {@link ChangeCursor#hasAdvanced}. */
-    boolean hasAdvanced();
+    /** Completes with the next events, or with none after a short wait. After a failure, the caller closes the cursor. */
+    CompletableFuture<Batch> fetchBatch(long targetBytes);
 
     /** Never blocks or fails. Any thread may call it. */
     @Override

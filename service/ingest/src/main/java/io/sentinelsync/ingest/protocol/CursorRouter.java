@@ -224,7 +224,7 @@ public final class CursorRouter {
         }
 
         @Override
-        public CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes) {
+        public CompletableFuture<Batch> fetchBatch(long targetBytes) {
             if (probe.getNow(Optional.empty()).isPresent()) {
                 return failedFuture(
                         new ServiceException(SpoolError.CURSOR_REROUTED, "A spool has reached the stream."));
@@ -237,9 +237,9 @@ public final class CursorRouter {
          * A cursor that skips the start must stay open until the stream's barrier arrives, at which the stream rejects it.
          * One probe is in flight at a time, which a spool that cannot take over holds for {@link SpoolMethods#MAX_WAIT}.
          */
-        private List<ChangeEvent> probeSpools(List<ChangeEvent> events) {
+        private Batch probeSpools(Batch batch) {
             long lastCounter = 0;
-            for (ChangeEvent event : events) {
+            for (ChangeEvent event : batch.events()) {
                 if (event instanceof SentinelChange change
                         && SentinelDocument.parse(change.document()) instanceof SentinelDocument sentinel) {
                     hasDeliveredStart |= sentinel.getId().equals(start);
@@ -251,7 +251,7 @@ public final class CursorRouter {
             if (isProbeDue && lastCounter > (start == null ? 0 : start.counter())) {
                 probe = findHead(lastCounter, lastCounter - 1);
             }
-            return events;
+            return batch;
         }
     }
 }

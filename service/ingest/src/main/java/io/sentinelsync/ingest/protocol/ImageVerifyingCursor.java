@@ -55,7 +55,7 @@ class ImageVerifyingCursor implements AsyncCursor {
     }
 
     @Override
-    public CompletableFuture<List<ChangeEvent>> fetchBatch(long targetBytes) {
+    public CompletableFuture<Batch> fetchBatch(long targetBytes) {
         if (lastVerified != null || nextCounter < readCounter) {
             pollNanos = MIN_POLL_NANOS;
             return cursor.fetchBatch(targetBytes).thenApply(this::verifyEvents);
@@ -73,27 +73,22 @@ class ImageVerifyingCursor implements AsyncCursor {
     }
 
     @Override
-    public boolean hasAdvanced() {
-        return cursor.hasAdvanced();
-    }
-
-    @Override
     public void close() {
         cursor.close();
     }
 
     /** Completes with no events after a delay. */
-    private CompletableFuture<List<ChangeEvent>> requestBump() {
+    private CompletableFuture<Batch> requestBump() {
         sentinel.requestBump();
         long delayNanos = pollNanos;
         pollNanos = Math.min(MAX_POLL_NANOS, 2 * pollNanos);
-        return environment.createDelay(delayNanos).thenApply(unused -> List.of());
+        return environment.createDelay(delayNanos).thenApply(unused -> Batch.EMPTY);
     }
 
-    private List<ChangeEvent> verifyEvents(List<ChangeEvent> events) {
-        List<ChangeEvent> verified = new ArrayList<>(events);
+    private Batch verifyEvents(Batch batch) {
+        List<ChangeEvent> verified = new ArrayList<>(batch.events());
         verified.replaceAll(event -> event instanceof SentinelChange change ? verifyEvent(change) : event);
-        return verified;
+        return new Batch(verified, batch.hasAdvanced());
     }
 
     private SentinelChange verifyEvent(SentinelChange event) {

@@ -8,16 +8,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.ingest.spool.EventCodec;
+import io.sentinelsync.ingest.protocol.AsyncCursor.Batch;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SegmentRecorder;
 import io.sentinelsync.ingest.spool.Spool;
-import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
-import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,10 +28,8 @@ public final class SourceReader {
 
     private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
 
-    /** A round trip costs the source as much as dozens of events, so small replies are spaced by this. */
-    private static final long FETCH_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-
-    private static final long BACKLOG_BYTES = 256 << 10;
+    /** Keeps a reader that has no free memory, or whose source returns nothing without waiting, from spinning. */
+    private static final long IDLE_DELAY_NANOS = MILLISECONDS.toNanos(2);
 
     /** Allows two read timeouts with their reopens, and leaves most of the source's retention to other cursors. */
     private static final long STUCK_TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -224,31 +220,28 @@ public final class SourceReader {
         if (!supervisor.isCurrent(cursorId)) {
             return;
         }
-        if (!hasCapacity()) {
-            environment.scheduleTask(FETCH_INTERVAL_NANOS, () -> fetchBatch(cursorId, opened));
-            return;
-        }
-        long startNanos = environment.getNanos();
-        opened.fetchBatch(settings.memoryBytes() / 16)
-                .thenAccept(events -> {
-                    recordEvents(cursorId, events, opened.hasAdvanced());
+        (hasCapacity() ? opened.fetchBatch(settings.memoryBytes() / 16) : completedFuture(Batch.EMPTY))
+                .thenAccept(batch -> {
+                    recordEvents(cursorId, batch);
+                    // The next fetch starts before the replies, because its batch grows for as long as it is delayed.
+                    if (batch.events().isEmpty()) {
+                        environment.scheduleTask(IDLE_DELAY_NANOS, () -> fetchBatch(cursorId, opened));
+                    } else {
+                        fetchBatch(cursorId, opened);
+                    }
                     onEvents.run();
-                    long delayNanos = startNanos + FETCH_INTERVAL_NANOS - environment.getNanos();
-                    boolean isBacklog = EventCodec.estimateSize(events) >= BACKLOG_BYTES;
-                    environment.scheduleTask(
-                            isBacklog ? 0 : Math.max(0, delayNanos), () -> fetchBatch(cursorId, opened));
                 })
                 .exceptionally(cause -> handleFailure(cursorId, cause));
     }
 
-    private synchronized void recordEvents(long cursorId, List<ChangeEvent> events, boolean hasAdvanced) {
-        if (!supervisor.isCurrent(cursorId) || (events.isEmpty() && !hasAdvanced)) {
+    private synchronized void recordEvents(long cursorId, Batch batch) {
+        if (!supervisor.isCurrent(cursorId) || batch.equals(Batch.EMPTY)) {
             return;
         }
         long nowNanos = environment.getNanos();
         supervisor.markActive(nowNanos);
         long previousCounter = getCounter();
-        if (requireNonNull(recorder).recordEvents(events, nowNanos)) {
+        if (requireNonNull(recorder).recordEvents(batch.events(), nowNanos)) {
             supervisor.markProgress();
             expectSentinel(nowNanos + settings.keepaliveInterval().toNanos() * 5 / 4);
         }
@@ -257,10 +250,9 @@ public final class SourceReader {
             return;
         }
         // An empty batch means that the source skipped other writes. A reopened cursor first repeats events, which is
-        // no
-        // progress: the source may fail at the same event every time.
-        cursorEventCount += events.size();
-        if ((events.isEmpty() || cursorEventCount > maxEventCount) && nowNanos - waitingSinceNanos > 0) {
+        // no progress: the source may fail at the same event every time.
+        cursorEventCount += batch.events().size();
+        if ((batch.events().isEmpty() || cursorEventCount > maxEventCount) && nowNanos - waitingSinceNanos > 0) {
             waitingSinceNanos = nowNanos;
         }
         maxEventCount = Math.max(maxEventCount, cursorEventCount);

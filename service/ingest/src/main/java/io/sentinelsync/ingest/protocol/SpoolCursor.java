@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class SpoolCursor implements AsyncCursor {
     private static final long CHANGEOVER_NANOS = MILLISECONDS.toNanos(10);
     private static final long BACKLOG_CHANGEOVER_NANOS = MILLISECONDS.toNanos(500);
-    private static final int MAX_LIVE_REPLY_BYTES = 1 << 20;
     private static final int WINDOW_SIZE = 4;
     private static final int MAX_KNOWN_CURSORS = 16;
 
@@ -55,7 +54,6 @@ final class SpoolCursor implements AsyncCursor {
         final Deque<PendingRead> reads = new ArrayDeque<>();
 
         boolean isPolling;
-        long headCounter;
 
         /** Whether the spool's last answer was that its cursor has yet to deliver the last sentinel event. */
         boolean isBehind;
@@ -64,9 +62,14 @@ final class SpoolCursor implements AsyncCursor {
         @Nullable
         Failure failure;
 
-        Session(NodeId node, SpoolPosition position) {
+        Session(NodeId node, SentinelId start) {
             this.node = node;
-            this.position = position;
+            position = SpoolPosition.createAt(start);
+        }
+
+        void restartAt(SentinelId sentinel) {
+            position = SpoolPosition.createAt(sentinel);
+            offset = null;
         }
 
         /** No read can continue one without an ID, even if the feature level has risen since. */
@@ -102,22 +105,13 @@ final class SpoolCursor implements AsyncCursor {
     private Session preferred;
 
     @GuardedBy("this")
-    private boolean hasDeliveredStart;
-
-    @GuardedBy("this")
     private long activeAtNanos;
-
-    @GuardedBy("this")
-    private long fetchedAtNanos;
 
     @GuardedBy("this")
     private long waitedUntilNanos;
 
     @GuardedBy("this")
     private List<ChangeEvent> bufferedEvents = new ArrayList<>();
-
-    @GuardedBy("this")
-    private long bufferedBytes;
 
     @GuardedBy("this")
     private long targetBytes;
@@ -132,10 +126,10 @@ final class SpoolCursor implements AsyncCursor {
     private NodeId startSupplier;
 
     @GuardedBy("this")
-    private @Nullable CompletableFuture<List<ChangeEvent>> pendingFetch;
+    private @Nullable CompletableFuture<Batch> pendingFetch;
 
     @GuardedBy("this")
-    private @Nullable ServiceException failure;
+    private boolean isClosed;
 
     /** The cursor does not read the events that follow {@code start} from {@code rejected}. */
     SpoolCursor(
@@ -151,30 +145,23 @@ final class SpoolCursor implements AsyncCursor {
         activeAtNanos = environment.getNanos();
         waitedUntilNanos = activeAtNanos;
         position = SpoolPosition.createAt(start);
-        preferred = new Session(firstChoice, position);
-        sessions.put(firstChoice, preferred);
+        preferred = getSession(firstChoice);
         rejected.forEach(node -> getSession(node).failure = Failure.MISMATCH);
     }
 
     @Override
-    public synchronized CompletableFuture<List<ChangeEvent>> fetchBatch(long newTargetBytes) {
-        var fetch = new CompletableFuture<List<ChangeEvent>>();
+    public synchronized CompletableFuture<Batch> fetchBatch(long newTargetBytes) {
+        var fetch = new CompletableFuture<Batch>();
         pendingFetch = fetch;
         targetBytes = newTargetBytes;
-        fetchedAtNanos = environment.getNanos();
         advanceState(false);
         return fetch;
     }
 
     @Override
     public synchronized void close() {
-        failCursor("The cursor is closed.");
+        isClosed = true;
         advanceState(false);
-    }
-
-    @Override
-    public synchronized boolean hasAdvanced() {
-        return activeAtNanos - fetchedAtNanos > 0;
     }
 
     /** Returns how long the stream has waited for events since a spool last read further in a segment. */
@@ -216,28 +203,25 @@ final class SpoolCursor implements AsyncCursor {
     /** Completes the fetch if there is a result for it, and sends the requests that are due. */
     @GuardedBy("this")
     private void advanceState(boolean allowsEmptyBatch) {
-        CompletableFuture<List<ChangeEvent>> fetch = pendingFetch;
-        List<ChangeEvent> batch = bufferedEvents;
-        boolean isFetchDone = fetch != null && (!batch.isEmpty() || failure != null || allowsEmptyBatch);
-        if (isFetchDone) {
+        var batch = new Batch(bufferedEvents, activeAtNanos - waitedUntilNanos > 0);
+        CompletableFuture<Batch> fetch =
+                !bufferedEvents.isEmpty() || isClosed || allowsEmptyBatch ? pendingFetch : null;
+        if (fetch != null) {
             pendingFetch = null;
             waitedUntilNanos = environment.getNanos();
             bufferedEvents = new ArrayList<>();
-            bufferedBytes = 0;
         }
-        ServiceException currentFailure = failure;
-        if (currentFailure == null) {
-            if (bufferedBytes < targetBytes) {
-                fillWindow(preferred);
-            }
+        if (!isClosed) {
+            fillWindow(preferred);
             environment.listSpools().forEach(node -> pollHead(getSession(node)));
         }
-        if (fetch != null && isFetchDone) {
-            if (batch.isEmpty() && currentFailure != null) {
-                fetch.completeExceptionally(currentFailure);
-            } else {
-                fetch.complete(batch);
-            }
+        if (fetch != null && batch.events().isEmpty() && isClosed) {
+            fetch.completeExceptionally(new ServiceException(
+                    SpoolError.CURSOR_REROUTED,
+                    "No spool has continued from counter=%d."
+                            .formatted(position.sentinel().counter())));
+        } else if (fetch != null) {
+            fetch.complete(batch);
         }
     }
 
@@ -245,20 +229,20 @@ final class SpoolCursor implements AsyncCursor {
     @GuardedBy("this")
     private void fillWindow(Session session) {
         if (session.reads.isEmpty() && !isCurrent(session)) {
-            session.position = SpoolPosition.createAt(position.sentinel());
-            session.offset = null;
+            session.restartAt(position.sentinel());
         }
-        boolean isChained = environment.hasFeatureLevel3();
-        int maxBytes = (int) Math.min(
-                hasBacklog ? Integer.MAX_VALUE : MAX_LIVE_REPLY_BYTES,
-                Math.max(1, targetBytes / (isChained ? WINDOW_SIZE : 1)));
-        while (failure == null && session.equals(preferred) && isCurrent(session) && session.acceptsRead()) {
-            long id = isChained ? environment.createReadId() : 0;
+        while (!isClosed
+                && EventCodec.estimateSize(bufferedEvents) < targetBytes
+                && session.equals(preferred)
+                && isCurrent(session)
+                && session.acceptsRead()) {
+            long id = environment.createReadId();
+            int maxBytes = Math.toIntExact(Math.max(1, targetBytes / (id == 0 ? 1 : WINDOW_SIZE)));
             long previousId = session.reads.isEmpty()
                     ? 0
                     : session.reads.getLast().request().id();
             var request = new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes, id, previousId);
-            var method = (hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS).get(isChained ? 1 : 0);
+            var method = SpoolMethods.READ_METHODS.get((hasBacklog ? 2 : 0) + (id == 0 ? 0 : 1));
             CompletableFuture<@Nullable ReadReply> reply = environment
                     .callNode(session.node, method, request, SpoolMethods.TIMEOUT)
                     .exceptionally(cause -> null);
@@ -273,7 +257,7 @@ final class SpoolCursor implements AsyncCursor {
     }
 
     private synchronized void handleReplies(Session session) {
-        while (failure == null
+        while (!isClosed
                 && !session.reads.isEmpty()
                 && session.reads.getFirst().reply().isDone()) {
             handleReply(session, session.reads.removeFirst());
@@ -314,8 +298,8 @@ final class SpoolCursor implements AsyncCursor {
         List<ChangeEvent> events = reply.events();
         if (reply.outcome() == ReadOutcome.RESTARTED) {
             session.position = SpoolPosition.createAt(session.position.sentinel());
-            if (!hasDeliveredStart) {
-                hasDeliveredStart = true;
+            // Only the first reply delivers the sentinel event at which it starts.
+            if (knownCursorIds.isEmpty()) {
                 bufferEvent(events.get(0), reply);
             }
             events = events.subList(1, events.size());
@@ -330,8 +314,7 @@ final class SpoolCursor implements AsyncCursor {
                 bufferEvent(event, reply);
             } else if (!session.position.canReach(position)) {
                 session.failure = Failure.MISMATCH;
-                session.position = SpoolPosition.createAt(position.sentinel());
-                session.offset = null;
+                session.restartAt(position.sentinel());
                 return;
             }
         }
@@ -354,7 +337,6 @@ final class SpoolCursor implements AsyncCursor {
             bufferedEvents.add(new ChangeEvent.Reopened());
         }
         bufferedEvents.add(event);
-        bufferedBytes += EventCodec.estimateSize(event);
     }
 
     /** If {@code session} is the preferred one, prefers the next spool that has not failed, which can be the same. */
@@ -372,8 +354,7 @@ final class SpoolCursor implements AsyncCursor {
             }
         }
         isExhausted = true;
-        failCursor("No spool continues from counter=%d."
-                .formatted(position.sentinel().counter()));
+        isClosed = true;
     }
 
     @GuardedBy("this")
@@ -387,45 +368,34 @@ final class SpoolCursor implements AsyncCursor {
                 .callNode(
                         session.node,
                         SpoolMethods.AWAIT_HEAD,
-                        new HeadRequest(streamId, counter, Math.max(counter, session.headCounter)),
+                        new HeadRequest(streamId, counter, counter),
                         SpoolMethods.TIMEOUT)
-                .handle((head, cause) ->
-                        cause == null ? head.map(SentinelId::counter).orElse(0L) : -1L)
-                .thenAccept(headCounter -> handleHead(session, headCounter))
+                .handle((head, cause) -> handleHead(
+                        session, cause == null ? head.map(SentinelId::counter).orElse(0L) : -1))
                 .exceptionally(this::failAfterDefect);
     }
 
     /** {@code counter} is 0 if the spool is not ahead, and negative if the call failed. */
-    private synchronized void handleHead(Session session, long counter) {
-        session.headCounter = counter;
-        if (counter > position.sentinel().counter()) {
-            SpoolPosition waitingAt = hasBacklog ? position : null;
-            environment.scheduleTask(
-                    hasBacklog ? BACKLOG_CHANGEOVER_NANOS : CHANGEOVER_NANOS,
-                    () -> changeOverIfAhead(session, counter, waitingAt));
-        }
-        environment.scheduleTask(counter < 0 ? SpoolMethods.MAX_WAIT.toNanos() : 0, () -> resumePolling(session));
+    private synchronized @Nullable Void handleHead(Session session, long counter) {
+        long delayNanos = counter < 0 ? SpoolMethods.MAX_WAIT.toNanos() : CHANGEOVER_NANOS;
+        environment.scheduleTask(delayNanos, () -> changeOverIfAhead(session, counter));
+        return null;
     }
 
-    private synchronized void resumePolling(Session session) {
+    /** Also starts the next poll. During a backlog every reader is ahead, so the cursor changes over only if it is silent. */
+    private synchronized void changeOverIfAhead(Session session, long headCounter) {
+        boolean isLate = position.sentinel().counter() < headCounter
+                && (!hasBacklog || getSilenceNanos() >= BACKLOG_CHANGEOVER_NANOS);
+        if (isLate && !preferred.reads.isEmpty() && session.failure != Failure.MISMATCH) {
+            preferred = session;
+        }
         session.isPolling = false;
         advanceState(false);
     }
 
-    /** During a backlog every reader is ahead, so the cursor changes over only if it is still at {@code waitingAt}. */
-    private synchronized void changeOverIfAhead(Session session, long headCounter, @Nullable SpoolPosition waitingAt) {
-        boolean isLate = waitingAt == null
-                ? !hasBacklog && position.sentinel().counter() < headCounter
-                : position.equals(waitingAt);
-        if (isLate && !preferred.reads.isEmpty() && session.failure != Failure.MISMATCH) {
-            preferred = session;
-            advanceState(false);
-        }
-    }
-
     private synchronized Session getSession(NodeId node) {
         SentinelId sentinel = position.sentinel();
-        return sessions.computeIfAbsent(node, unused -> new Session(node, SpoolPosition.createAt(sentinel)));
+        return sessions.computeIfAbsent(node, unused -> new Session(node, sentinel));
     }
 
     private synchronized @Nullable Void failAfterDefect(Throwable cause) {
@@ -433,12 +403,5 @@ final class SpoolCursor implements AsyncCursor {
         isExhausted = true;
         close();
         return null;
-    }
-
-    @GuardedBy("this")
-    private void failCursor(String message) {
-        if (failure == null) {
-            failure = new ServiceException(SpoolError.CURSOR_REROUTED, message);
-        }
     }
 }

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +50,13 @@ public final class SpoolMethods {
             int maxBytes,
             long id,
             long previousId) {
+        ReadRequest startAt(SentinelId newSentinel, @Nullable SegmentOffset newOffset) {
+            return new ReadRequest(streamId, newSentinel, newOffset, maxBytes, id, previousId);
+        }
+
         void writeTo(BinaryWriter writer) {
             sentinel.writeTo(writer.writeLong(streamId.value()));
-            writeOptional(offset, SegmentOffset::writeTo, writer.writeVarLong(maxBytes));
+            writer.writeVarLong(maxBytes).writeNullable(offset, SegmentOffset::writeTo);
             if (id != 0) {
                 writer.writeLong(id).writeLong(previousId);
             }
@@ -63,7 +66,7 @@ public final class SpoolMethods {
             var streamId = new StreamId(reader.readLong());
             SentinelId sentinel = SentinelId.readFrom(reader);
             int maxBytes = reader.readVarInt();
-            SegmentOffset offset = readOptional(reader, SegmentOffset::readFrom);
+            SegmentOffset offset = reader.readNullable(SegmentOffset::readFrom);
             long id = reader.hasRemaining() ? reader.readLong() : 0;
             return new ReadRequest(streamId, sentinel, offset, maxBytes, id, id == 0 ? 0 : reader.readLong());
         }
@@ -93,10 +96,6 @@ public final class SpoolMethods {
             @Nullable SegmentOffset nextOffset,
             long cursorId,
             boolean hasBacklog) {
-        static ReadReply createEmpty(ReadOutcome outcome) {
-            return new ReadReply(outcome, List.of(), null, 0, false);
-        }
-
         /**
          * Returns whether the reads that follow this reply's are void. A large event ends the chain, so that a stream's memory
          * exceeds its limit by one such event, not by one for each read.
@@ -107,7 +106,7 @@ public final class SpoolMethods {
 
         void writeTo(BinaryWriter writer, Codec<List<ChangeEvent>> eventCodec) {
             eventCodec.encoder().accept(events, writer.writeString(outcome.name()));
-            writeOptional(nextOffset, SegmentOffset::writeTo, writer);
+            writer.writeNullable(nextOffset, SegmentOffset::writeTo);
             // Release 0.2.0 reads one more flag.
             writer.writeLong(cursorId).writeBoolean(hasBacklog).writeBoolean(false);
         }
@@ -116,7 +115,7 @@ public final class SpoolMethods {
             return new ReadReply(
                     ReadOutcome.valueOf(reader.readString()),
                     eventCodec.decoder().apply(reader),
-                    readOptional(reader, SegmentOffset::readFrom),
+                    reader.readNullable(SegmentOffset::readFrom),
                     reader.readLong(),
                     reader.readBoolean());
         }
@@ -166,7 +165,7 @@ public final class SpoolMethods {
         }
 
         void writeTo(BinaryWriter writer) {
-            writeOptional(resumePoint, ResumePoint::writeTo, writer.writeBoolean(isLive));
+            writer.writeBoolean(isLive).writeNullable(resumePoint, ResumePoint::writeTo);
             writer.writeBoolean(hasCopiedAll).writeVarLong(heldCounters.size());
             heldCounters.forEach(range -> writer.writeVarLong(range.first()).writeVarLong(range.end()));
         }
@@ -174,7 +173,7 @@ public final class SpoolMethods {
         static PeerState readFrom(BinaryReader reader) {
             return new PeerState(
                     reader.readBoolean(),
-                    readOptional(reader, ResumePoint::readFrom),
+                    reader.readNullable(ResumePoint::readFrom),
                     reader.readBoolean(),
                     reader.hasRemaining()
                             ? reader.readList(unused -> new CounterRange(reader.readVarLong(), reader.readVarLong()))
@@ -219,22 +218,20 @@ public final class SpoolMethods {
     /** Ends a call to a node that is paused or cut off. Nothing waits for it while another spool is ahead. */
     static final Duration TIMEOUT = FailureTimeouts.scaleMillis(3000);
 
-    /** Indexed by version minus 1. Version 2, of feature level 3, chains reads and compresses a backlog. */
-    static final List<RpcMethod<ReadRequest, ReadReply>> READ_EVENTS = List.of(
-            createReadMethod("ingest.readEvents", 1, TrafficClass.FEED),
-            createReadMethod("ingest.readEvents", 2, TrafficClass.FEED));
-
-    static final List<RpcMethod<ReadRequest, ReadReply>> READ_BACKLOG = List.of(
-            createReadMethod("ingest.readBacklog", 1, TrafficClass.BULK),
-            createReadMethod("ingest.readBacklog", 2, TrafficClass.BULK));
+    /** Two versions each for live events and for a backlog. Version 2, of feature level 3, chains reads and compresses a backlog. */
+    static final List<RpcMethod<ReadRequest, ReadReply>> READ_METHODS = List.of(
+            createReadMethod("ingest.readEvents", 1, TrafficClass.FEED, EventCodec.PLAIN),
+            createReadMethod("ingest.readEvents", 2, TrafficClass.FEED, EventCodec.PLAIN),
+            createReadMethod("ingest.readBacklog", 1, TrafficClass.BULK, EventCodec.PLAIN),
+            createReadMethod("ingest.readBacklog", 2, TrafficClass.BULK, EventCodec.COMPRESSED));
 
     static final RpcMethod<HeadRequest, Optional<SentinelId>> AWAIT_HEAD = new RpcMethod<>(
             "ingest.awaitHead",
             TrafficClass.CONTROL,
             new Codec<>(HeadRequest::writeTo, HeadRequest::readFrom),
             new Codec<>(
-                    (head, writer) -> writeOptional(head.orElse(null), SentinelId::writeTo, writer),
-                    reader -> Optional.ofNullable(readOptional(reader, SentinelId::readFrom))));
+                    (head, writer) -> writer.writeNullable(head.orElse(null), SentinelId::writeTo),
+                    reader -> Optional.ofNullable(reader.readNullable(SentinelId::readFrom))));
 
     /** Returns whether the spool has a live reader that will deliver those events. */
     static final RpcMethod<SilenceReport, Boolean> REPORT_SILENCE = new RpcMethod<>(
@@ -272,9 +269,7 @@ public final class SpoolMethods {
     private SpoolMethods() {}
 
     private static RpcMethod<ReadRequest, ReadReply> createReadMethod(
-            String name, int version, TrafficClass trafficClass) {
-        Codec<List<ChangeEvent>> events =
-                version > 1 && trafficClass == TrafficClass.BULK ? EventCodec.COMPRESSED : EventCodec.PLAIN;
+            String name, int version, TrafficClass trafficClass, Codec<List<ChangeEvent>> events) {
         return new RpcMethod<>(
                 name,
                 version,
@@ -283,16 +278,5 @@ public final class SpoolMethods {
                 new Codec<>(
                         (reply, writer) -> reply.writeTo(writer, events),
                         reader -> ReadReply.readFrom(reader, events)));
-    }
-
-    private static <T> void writeOptional(@Nullable T value, BiConsumer<T, BinaryWriter> encoder, BinaryWriter writer) {
-        writer.writeBoolean(value != null);
-        if (value != null) {
-            encoder.accept(value, writer);
-        }
-    }
-
-    private static <T> @Nullable T readOptional(BinaryReader reader, Function<BinaryReader, T> decoder) {
-        return reader.readBoolean() ? decoder.apply(reader) : null;
     }
 }

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -131,7 +130,7 @@ public final class SpoolNode implements AutoCloseable {
 
     /** Registers every method of {@link SpoolMethods}. {@code node} returns the node's spool, or throws if there is none. */
     public static void registerHandlers(SpoolMethods.Registry registry, Supplier<SpoolNode> node) {
-        for (var method : Iterables.concat(SpoolMethods.READ_EVENTS, SpoolMethods.READ_BACKLOG)) {
+        for (var method : SpoolMethods.READ_METHODS) {
             registry.register(method, request -> node.get().server.readEvents(request));
         }
         registry.register(SpoolMethods.AWAIT_HEAD, request -> node.get().server.awaitHead(request));

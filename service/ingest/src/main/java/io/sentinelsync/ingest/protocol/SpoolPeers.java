@@ -49,7 +49,7 @@ final class SpoolPeers {
         for (NodeId node : listOtherSpools()) {
             Futures.onCompletion(
                     environment.callNode(node, SpoolMethods.GET_STATE, true, TIMEOUT), (state, failure) -> {
-                        // One late reply does not make a peer dead, because a stand-in's cursor slows a slow source
+                        // One late reply does not make a peer dead, because a stand-in's cursor slows the source
                         // further.
                         if (failure == null) {
                             recordState(node, state);

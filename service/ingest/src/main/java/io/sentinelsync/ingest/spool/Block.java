@@ -54,9 +54,11 @@ record Block(long offset, int payloadLength, int payloadChecksum, long endEventI
                 (output, input) -> Zstd.compress(output, input, COMPRESSION_LEVEL));
     }
 
+    /** Copies the documents, because a view would keep its whole block on the heap, and a reply can span many blocks. */
     static List<ChangeEvent> decompressEvents(Bytes payload) {
         int size = (int) Zstd.getFrameContentSize(payload.array(), payload.offset(), payload.length());
-        return EventCodec.readEvents(new BinaryReader(DirectBuffers.transformBytes(payload, size, Zstd::decompress)));
+        var reader = new BinaryReader(DirectBuffers.transformBytes(payload, size, Zstd::decompress));
+        return EventCodec.readEvents(reader, document -> Bytes.wrap(document.toArray()));
     }
 
     long getEndOffset() {

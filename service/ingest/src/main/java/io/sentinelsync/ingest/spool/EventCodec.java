@@ -20,11 +20,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The binary form of change events, in segment files and in replies to streams. */
 public final class EventCodec {
-    public static final Codec<List<ChangeEvent>> PLAIN = new Codec<>(EventCodec::writeEvents, EventCodec::readEvents);
+    public static final Codec<List<ChangeEvent>> PLAIN =
+            new Codec<>(EventCodec::writeEvents, reader -> readEvents(reader, UnaryOperator.identity()));
 
     /** About half the size, for a backlog, whose rate one connection would otherwise limit. */
     public static final Codec<List<ChangeEvent>> COMPRESSED = new Codec<>(
@@ -52,31 +54,12 @@ public final class EventCodec {
     }
 
     public static long estimateSize(List<ChangeEvent> events) {
-        long size = 0;
-        for (ChangeEvent event : events) {
-            size += estimateSize(event);
-        }
-        return size;
+        return events.stream().mapToLong(EventCodec::estimateSize).sum();
     }
 
     /** Returns the identity of {@code sentinel}, which must be well formed, as every sentinel event of a spool is. */
     public static SentinelId getSentinelId(SentinelChange sentinel) {
         return SentinelDocument.parseId(requireNonNull(sentinel.document()));
-    }
-
-    /** Returns {@code event} with its document in an array of its own. */
-    public static ChangeEvent copyEvent(ChangeEvent event) {
-        if (event instanceof DocumentChange change && change.document() != null) {
-            return new DocumentChange(
-                    change.collection(),
-                    change.key(),
-                    Bytes.wrap(change.document().toArray()),
-                    change.isInsert());
-        }
-        return event instanceof SentinelChange change && change.document() != null
-                ? new SentinelChange(
-                        change.token(), Bytes.wrap(change.document().toArray()))
-                : event;
     }
 
     /** Writes each collection's name once, and its index in the order of appearance for every event. */
@@ -105,22 +88,22 @@ public final class EventCodec {
         }
     }
 
-    /** Returns events whose documents are views of the input. */
-    public static List<ChangeEvent> readEvents(BinaryReader reader) {
+    /** {@code detach} receives each document as a view of the input. */
+    static List<ChangeEvent> readEvents(BinaryReader reader, UnaryOperator<Bytes> detach) {
         List<String> collections = new ArrayList<>();
-        return reader.readList(unused -> readEvent(reader, collections));
+        return reader.readList(unused -> readEvent(reader, collections, detach));
     }
 
-    private static ChangeEvent readEvent(BinaryReader reader, List<String> collections) {
+    private static ChangeEvent readEvent(BinaryReader reader, List<String> collections, UnaryOperator<Bytes> detach) {
         int type = reader.readByte();
         return switch (type) {
             case WRITE, DELETE, INSERT ->
                 new DocumentChange(
                         readCollection(reader, collections),
                         DocumentKey.readFrom(reader),
-                        type == DELETE ? null : reader.readBytes(),
+                        type == DELETE ? null : detach.apply(reader.readBytes()),
                         type == INSERT);
-            case SENTINEL -> new SentinelChange(ResumeToken.readFrom(reader), reader.readBytes());
+            case SENTINEL -> new SentinelChange(ResumeToken.readFrom(reader), detach.apply(reader.readBytes()));
             case DISCONTINUITY -> new Discontinuity(reader.readString(), reader.readStrings());
             default ->
                 throw new ServiceException(CoreError.MALFORMED_DATA, "A change event has type=%d.".formatted(type));

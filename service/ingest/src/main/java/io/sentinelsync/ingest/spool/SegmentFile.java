@@ -152,7 +152,8 @@ public final class SegmentFile {
         }
         try {
             while (previous.getEndOffset() < getSize()) {
-                Block block = readSuccessor(previous);
+                long offset = previous.getEndOffset();
+                Block block = Block.decodeSummary(offset, disk.readBytes(segmentId, offset, Block.SUMMARY_BYTES));
                 if (condition.test(block)) {
                     Bytes data = disk.readBytes(segmentId, block.offset(), block.getLength());
                     Bytes payload = block.extractPayload(data);
@@ -165,11 +166,6 @@ public final class SegmentFile {
             discardBlocksAfter(previous, e);
         }
         return Optional.empty();
-    }
-
-    private Block readSuccessor(Block previous) {
-        long offset = previous.getEndOffset();
-        return Block.decodeSummary(offset, disk.readBytes(segmentId, offset, Block.SUMMARY_BYTES));
     }
 
     private synchronized void discardBlocksAfter(Block intact, RuntimeException cause) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
+import io.sentinelsync.ingest.protocol.AsyncCursor.Batch;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.index.IndexOverlay;
@@ -23,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Reads one cursor on one thread and sequences its events in order. It divides each batch into slices, and a pool that
  * all streams share evaluates the later slices in parallel. This thread evaluates each slice that the pool has not
  * started yet. So a current stream never waits behind another stream's backlog, and a batch of one slice never changes
- * threads.
+ * threads. The evaluation of the next batch starts while the last slices of this one are sequenced.
  */
 final class ChangeFetcher implements Runnable {
-    private static final int SLICE_BYTES = 64 << 10;
+    private static final int SLICE_BYTES = 32 << 10;
     private static final int EVENT_OVERHEAD_BYTES = 256;
     private static final int BACKLOG_EVENT_COUNT = 500;
     private static final int BACKLOG_BYTES = 256 << 10;
@@ -34,7 +35,11 @@ final class ChangeFetcher implements Runnable {
     /** Spaces the reads of a stream's own cursor, because a round trip costs the source as much as dozens of events. */
     private static final long SOURCE_FETCH_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
-    private record Slice(FutureTask<List<StreamEvent>> evaluation, IndexOverlay.Prefetch prefetch) {}
+    /** With at most this many slices left, the evaluation of the next batch starts. */
+    private static final int OVERLAP_SLICE_COUNT = 8;
+
+    private record Slice(
+            FutureTask<List<StreamEvent>> evaluation, IndexOverlay.Prefetch prefetch, long fetchedAtNanos) {}
 
     private final long cursorId;
     private final @Nullable ResumePoint resumePoint;
@@ -42,6 +47,7 @@ final class ChangeFetcher implements Runnable {
     private final StreamSource source;
     private final NodeResources resources;
     private final StreamLeader leader;
+    private final Deque<Slice> slices = new ArrayDeque<>();
     private volatile boolean isStopped;
 
     ChangeFetcher(
@@ -63,26 +69,38 @@ final class ChangeFetcher implements Runnable {
     @Override
     public void run() {
         try (AsyncCursor cursor = router.openCursor(resumePoint).join()) {
-            // A cursor on the spools spaces its replies and reads ahead by itself.
+            // A cursor on the spools spaces its replies by itself.
             boolean isDirect = !router.usesSpools();
             leader.callProtocol((protocol, nowNanos) -> protocol.onCursorOpened(cursorId, nowNanos));
-            CompletableFuture<List<ChangeEvent>> readAhead = null;
+            CompletableFuture<Batch> readAhead = null;
             while (!isStopped) {
                 long startNanos = System.nanoTime();
-                List<ChangeEvent> events =
-                        (readAhead != null ? readAhead : cursor.fetchBatch(resources.getReplyBytes())).join();
-                if (events.isEmpty() && cursor.hasAdvanced()) {
+                Batch batch = (readAhead != null ? readAhead : cursor.fetchBatch(resources.getReplyBytes())).join();
+                List<ChangeEvent> events = batch.events();
+                if (events.isEmpty() && batch.hasAdvanced()) {
                     leader.callProtocol((protocol, nowNanos) -> protocol.onCursorAdvanced(cursorId, nowNanos));
                 }
-                readAhead = isDirect && suggestsBacklog(events) ? cursor.fetchBatch(resources.getReplyBytes()) : null;
-                deliverBatch(events);
+                submitSlices(events);
+                readAhead = !isDirect || suggestsBacklog(events) ? cursor.fetchBatch(resources.getReplyBytes()) : null;
+                while (!slices.isEmpty()
+                        && !isStopped
+                        && !(slices.size() <= OVERLAP_SLICE_COUNT && hasEvents(readAhead))) {
+                    deliverSlice();
+                }
                 leader.awaitAppendCapacity(this);
-                if (isDirect && readAhead == null) {
+                if (readAhead == null) {
                     NANOSECONDS.sleep(startNanos + SOURCE_FETCH_INTERVAL_NANOS - System.nanoTime());
                 }
             }
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        } finally {
+            for (Slice slice : slices) {
+                slice.evaluation().cancel(false);
+                slice.prefetch().close();
+            }
         }
     }
 
@@ -95,29 +113,24 @@ final class ChangeFetcher implements Runnable {
         return isStopped;
     }
 
-    private void deliverBatch(List<ChangeEvent> events) throws InterruptedException {
-        long fetchedAtNanos = System.nanoTime();
-        Deque<Slice> slices = new ArrayDeque<>();
-        try {
-            submitSlices(events, slices);
-            while (!slices.isEmpty() && !isStopped) {
-                Slice slice = slices.getFirst();
-                // This does nothing if the pool has started the task.
-                slice.evaluation().run();
-                leader.deliverEvents(cursorId, slice.evaluation().get(), slice.prefetch(), fetchedAtNanos);
-                slices.removeFirst().prefetch().close();
-            }
-        } catch (ExecutionException e) {
-            throw new CompletionException(e.getCause());
-        } finally {
-            for (Slice slice : slices) {
-                slice.evaluation().cancel(false);
-                slice.prefetch().close();
-            }
-        }
+    /** A failure or an empty batch is handled only after the events that precede it. */
+    private static boolean hasEvents(@Nullable CompletableFuture<Batch> fetch) {
+        return fetch != null
+                && fetch.isDone()
+                && !fetch.isCompletedExceptionally()
+                && !fetch.join().events().isEmpty();
     }
 
-    private void submitSlices(List<ChangeEvent> events, Deque<Slice> slices) {
+    private void deliverSlice() throws InterruptedException, ExecutionException {
+        Slice slice = slices.getFirst();
+        // This does nothing if the pool has started the task.
+        slice.evaluation().run();
+        leader.deliverEvents(cursorId, slice.evaluation().get(), slice.prefetch(), slice.fetchedAtNanos());
+        slices.removeFirst().prefetch().close();
+    }
+
+    private void submitSlices(List<ChangeEvent> events) {
+        long fetchedAtNanos = System.nanoTime();
         int end = 0;
         while (end < events.size()) {
             int start = end;
@@ -128,8 +141,8 @@ final class ChangeFetcher implements Runnable {
             List<ChangeEvent> part = events.subList(start, end);
             IndexOverlay.Prefetch prefetch = leader.openPrefetch();
             var evaluation = new FutureTask<>(() -> evaluateEvents(part, prefetch));
-            slices.add(new Slice(evaluation, prefetch));
-            if (start > 0) {
+            slices.add(new Slice(evaluation, prefetch, fetchedAtNanos));
+            if (slices.size() > 1) {
                 resources.getEvaluationPool().execute(evaluation);
             }
         }

@@ -65,7 +65,7 @@ public final class NodeResources implements AutoCloseable {
 
     /** Returns the size of a source reply, of which the driver keeps a second copy, rounded up to a power of two. */
     long getReplyBytes() {
-        return Math.min(MAX_REPLY_BYTES, getStageBytes() / 3);
+        return Math.min(MAX_REPLY_BYTES, getStageBytes() / 4);
     }
 
     @Override

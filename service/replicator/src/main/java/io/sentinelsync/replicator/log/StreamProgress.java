@@ -36,10 +36,7 @@ public record StreamProgress(
                 .writeVarLong(changeCount)
                 .writeVarLong(operationCount)
                 .writeVarLong(rejectedDocumentCount)
-                .writeBoolean(position != null);
-        if (position != null) {
-            position.writeTo(writer);
-        }
+                .writeNullable(position, ResumePosition::writeTo);
     }
 
     static StreamProgress readFrom(BinaryReader reader) {
@@ -53,7 +50,7 @@ public record StreamProgress(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readBoolean() ? ResumePosition.readFrom(reader) : null,
+                reader.readNullable(ResumePosition::readFrom),
                 first.revisions());
     }
 }

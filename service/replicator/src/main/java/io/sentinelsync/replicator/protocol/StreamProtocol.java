@@ -404,7 +404,8 @@ public final class StreamProtocol {
             }
         }
         if (!entries.hasAppended() && !isStreaming) {
-            // The hash chain rejects a deposed leader only after an entry of its successor. A scan that finds no difference
+            // The hash chain rejects a deposed leader only after an entry of its successor. A scan that finds no
+            // difference
             // appends none, so the deposed leader's next keepalive would end this leader instead.
             entries.appendEntry(nowNanos);
         }

@@ -152,16 +152,11 @@ final class FeedProtocol {
     /** {@code merged} is null if no entry was committed while the read waited. */
     record PartitionBatch(boolean hasMore, @Nullable FeedEntry merged) {
         void writeTo(BinaryWriter writer, Codec<FeedEntry> entryCodec) {
-            writer.writeBoolean(hasMore).writeBoolean(merged != null);
-            if (merged != null) {
-                entryCodec.encoder().accept(merged, writer);
-            }
+            writer.writeBoolean(hasMore).writeNullable(merged, entryCodec.encoder());
         }
 
         static PartitionBatch readFrom(BinaryReader reader, Codec<FeedEntry> entryCodec) {
-            return new PartitionBatch(
-                    reader.readBoolean(),
-                    reader.readBoolean() ? entryCodec.decoder().apply(reader) : null);
+            return new PartitionBatch(reader.readBoolean(), reader.readNullable(entryCodec.decoder()));
         }
     }
 
@@ -203,17 +198,14 @@ final class FeedProtocol {
     record Open(Update filter, Address subscriber, @Nullable StreamHead after) {
         void writeTo(BinaryWriter writer) {
             filter.writeTo(writer);
-            writer.writeString(subscriber.toString()).writeBoolean(after != null);
-            if (after != null) {
-                after.writeTo(writer);
-            }
+            writer.writeString(subscriber.toString()).writeNullable(after, StreamHead::writeTo);
         }
 
         static Open readFrom(BinaryReader reader) {
             return new Open(
                     Update.readFrom(reader),
                     Address.parse(reader.readString()),
-                    reader.readBoolean() ? StreamHead.readFrom(reader) : null);
+                    reader.readNullable(StreamHead::readFrom));
         }
     }
 
