@@ -16,6 +16,8 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts an election a fixed time after the leader falls silent, or as soon as its connections have closed, once a pre-vote shows that a majority has lost the leader
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * vote. It takes over after a second, or after an election has failed. Thread-safe; the monitor is never held during a call to Ratis.
  */
 final class ElectionTimer {
+    private static final Logger LOG = LoggerFactory.getLogger(ElectionTimer.class);
     private static final int SILENT_TICKS = FailureTimeouts.scaleCount(7);
     /** Followers take turns, in an order that differs between groups so that the new leaders are spread. */
     private static final int TICKS_PER_TURN = FailureTimeouts.scaleCount(2);
@@ -188,6 +191,7 @@ final class ElectionTimer {
 
     /** Ratis refuses the request in a later term, and for the moment in which its own timer has made the member a candidate. */
     private void startElection(Leader leader) {
+        LOG.info("{} starts an election, because leader={} is silent or disconnected", member.getGroup(), leader.id());
         RaftGroupMemberId self = member.getDivision().getMemberId();
         try {
             transport.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
