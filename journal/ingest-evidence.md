@@ -75,17 +75,23 @@ The next rows are counts for three spools in 60 s of the same load, as the mean 
 
 These counts show that each period saves work. They do not show that its value is the best one.
 
-The remaining timers have no measurement of their own. Each bounds a wait or a loop that would otherwise have no end:
+The last timers each bound a wait or a loop. Their rows are the medians of five seeds, with one stream and three spools.
 
-| Timer | What it bounds |
-|---|---|
-| A spool holds a request for 250 ms, and checks its requests every 20 ms | A read of an idle spool, and a reply that waits for more events |
-| Calls time out after 0.5 and 3 s, and a peer counts for 1 s after its last heartbeat | A call to a paused node |
-| A reader whose memory is full tries again every 2 ms | A loop with nothing to do |
-| A misconfigured source is tried every 2 s | Failed logins: 0.5 a second for each cursor instead of 4 (calculated) |
-| A cursor that is not verified yet reads the sentinel every 2 to 250 ms | Its reads while no node can write the sentinel |
-| A segment ends after 60 s | The number of blocks that a search reads, and the age of events that cannot be purged |
-| The node compares its spool with the placement every second | The retry after a failure of the disk or of the metadata |
+| Mechanism | Measure | With it | Without it |
+|---|---|---|---|
+| A spool holds a request for 250 ms | Calls in an idle minute | 818 | 14,471 |
+| It checks its requests every 20 ms | Mean time until a write that closely follows a bump is logged | 82 ms | 459 ms |
+| The router's calls time out after 0.5 s | Time to an answer while all spools are paused | 2.5 s | None in 120 s |
+| Other calls time out after 3 s | The third spool's delay after 20 s in which 5% of the calls are lost | At most 1 s | It copies nothing more in 120 s |
+| A peer counts for 1 s after its last heartbeat | Time until the third spool stands in for a paused reader | 1.0 s | Not in 120 s |
+| A reader with full memory or an empty batch waits 2 ms | Attempts in 5 s with full memory | 4,342 | 882,628, with a wait of 10 µs |
+| A misconfigured source is tried every 2 s | Failed logins in a minute | 87 | 604 |
+| A cursor that is not verified reads the sentinel every 2 to 250 ms | Reads in a minute in which no node writes the sentinel | 792 | 13,508 |
+| That interval starts at 2 ms, not at 250 | Mean time to an answer after the source closes the cursors | 42 ms | 57 ms |
+| A segment ends after 60 s | Reads of the disk when a leader starts after an idle hour | 91 | 4,274 |
+
+The simulation does not contain the task that compares a node's spool with the placement every second, so that was measured once with real processes. A node could not load its spool, the other two nodes were killed, and the cause
+was then removed. The spool wrote a new file after 1.0 s with the task, and not within 40 s without it. With a metadata quorum, it took 1.1 and 1.5 s, probably because a change of the metadata runs the same comparison.
 
 The write rate in status is a moving average, on which no decision depends.
 
@@ -104,11 +110,9 @@ The write rate in status is a moving average, on which no decision depends.
 The spacing showed no gain. It was measured at 3,000 writes/s on a loaded machine, alternately. Three nodes used 3.15 and 3.01 cores with it, and 2.99 and 2.89 without.
 The simulated source used 3.16 and 2.44, against 2.66 and 2.68. One cursor on MongoDB 7 made 273 to 438 fetches a second with it and 276 to 524 without, after a first
 interval with about 790. The server's CPU time for each write was 765 to 834 µs with it and 771 to 829 µs without. The majority commit point already groups the events.
-A source that commits much more often than every 2 ms could show a gain; the peak was not measured.
+A source that commits much more often than every 2 ms could show a gain.
 
-The spacing is still in the code. Without it, seed 73 of `keepsPromisesWhileRulesChangeInPlace` with spools took 46.2 s to recover, above the limit of 45 s.
-The stream was within 0.3 s of the source at every sample, but its snapshot scanned only 33 documents in that time, for a reason that was not found. Over 599 seeds, the median
-was 4.3 s with and without the spacing, and the longest recoveries were 24.9 and 25.3 s with it and 32.6 and 46.2 s without. The deletion probably only changed the random draws.
+It showed none at 20,000 to 60,000 writes/s either, and is deleted. [spool-latency.md](spool-latency.md) has those runs, and the fault that one seed of the simulation exposed without the spacing.
 
 ## Reproducing the re-snapshots of 0.2.0
 
