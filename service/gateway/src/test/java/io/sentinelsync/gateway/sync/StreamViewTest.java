@@ -18,13 +18,16 @@ class StreamViewTest {
     @Test
     void readsBucketsOfConsecutiveSlicesInOneBatch() {
         simulation.connectClient("ana");
-        int readCount = simulation.cluster.getStorageReadCount();
+        // A long delay of the model's feed also merges subscriptions, so one round can pass by chance.
+        for (int round = 0; round < 10; round++) {
+            int readCount = simulation.cluster.getStorageReadCount();
 
-        List<BucketState> buckets = acquireBucketsInBackground(50, 1_024);
-        simulation.deliverMessages();
+            List<BucketState> buckets = acquireBucketsInBackground(50, 1_024);
+            simulation.deliverMessages();
 
-        assertThat(buckets).hasSize(50).allMatch(BucketState::isLoaded);
-        assertThat(simulation.cluster.getStorageReadCount()).isEqualTo(readCount + 1);
+            assertThat(buckets).hasSize(50).allMatch(BucketState::isLoaded);
+            assertThat(simulation.cluster.getStorageReadCount()).isEqualTo(readCount + 1);
+        }
     }
 
     @Test
@@ -73,7 +76,7 @@ class StreamViewTest {
             actor.getScheduler()
                     .executeInBackground(
                             step % stepsPerBucket == 0
-                                    ? () -> buckets.add(view.acquireBucket("bucket" + buckets.size(), session))
+                                    ? () -> buckets.add(view.acquireBucket("bucket" + view.getBucketCount(), session))
                                     : () -> {});
         }
         return buckets;
