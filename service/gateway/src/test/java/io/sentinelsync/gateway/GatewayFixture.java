@@ -19,6 +19,8 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.service.GatewayService;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.rpc.TlsFiles;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -44,6 +46,7 @@ final class GatewayFixture implements AutoCloseable {
     final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     final GatewayService service;
+    private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
 
     GatewayFixture() {
         this(Map.of(), null);
@@ -61,7 +64,7 @@ final class GatewayFixture implements AutoCloseable {
                         new TokenSettings(List.of(KEY.toJSONString()), List.of(), List.of(), false))
                 .withLimits(LimitOverrides.createLimits(limitOverrides));
         Liveness liveness = nodeId -> true;
-        var client = new ClusterClient(new NodeId("node-1"), null, cluster, liveness);
+        var client = new ClusterClient(new NodeId("node-1"), rpc, cluster, liveness);
         service = GatewayService.start(client, registry, new TraceLog(), cluster, cluster, cluster, settings);
     }
 
@@ -117,5 +120,6 @@ final class GatewayFixture implements AutoCloseable {
     @Override
     public void close() {
         service.close();
+        rpc.close();
     }
 }

@@ -15,13 +15,19 @@ import java.util.function.Supplier;
 
 /** Relays TCP connections to a loopback port, and delays the bytes that the server sends. */
 public final class DelayRelay implements AutoCloseable {
-    private final ServerSocket listener =
-            new ServerSocket(FreePorts.allocatePort(), 0, InetAddress.getLoopbackAddress());
+    private final ServerSocket listener;
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Set<Socket> openClients = ConcurrentHashMap.newKeySet();
     private volatile Predicate<Socket> isStalled = client -> false;
+    private volatile boolean isPartitioned;
 
     public DelayRelay(int serverPort, Supplier<Duration> delay) throws IOException {
+        this(InetAddress.getLoopbackAddress(), FreePorts.allocatePort(), serverPort, delay);
+    }
+
+    public DelayRelay(InetAddress listenHost, int listenPort, int serverPort, Supplier<Duration> delay)
+            throws IOException {
+        listener = new ServerSocket(listenPort, 0, listenHost);
         threads.submit(() -> {
             while (true) {
                 Socket client = listener.accept();
@@ -41,6 +47,11 @@ public final class DelayRelay implements AutoCloseable {
 
     public int getPort() {
         return listener.getLocalPort();
+    }
+
+    /** While {@code isPartitioned} is true, no bytes pass in either direction. */
+    public void setPartitioned(boolean isPartitioned) {
+        this.isPartitioned = isPartitioned;
     }
 
     /** Holds back the server's bytes on the connections that are open now, or else on all later ones, as lost packets do. */
@@ -66,7 +77,7 @@ public final class DelayRelay implements AutoCloseable {
             var buffer = new byte[16 << 10];
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
                 Thread.sleep(delay.get().toMillis());
-                while (openClients.contains(target) && isStalled.test(target)) {
+                while (isPartitioned || (openClients.contains(target) && isStalled.test(target))) {
                     Thread.sleep(10);
                 }
                 target.getOutputStream().write(buffer, 0, length);

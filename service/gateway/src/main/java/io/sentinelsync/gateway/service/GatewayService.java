@@ -141,7 +141,7 @@ public final class GatewayService implements AutoCloseable {
                 new UserHistory(settings.limits().maxBufferedBytes() / 8),
                 threads.encodingExecutor,
                 settings.limits());
-        readiness = new ReadinessMonitor(cluster, transport, actors);
+        readiness = new ReadinessMonitor(cluster, environment.feeds(), transport, actors);
         var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
         // A client that connected before this would receive RULE_SET_NOT_FOUND.
         follower.applyMetadata();
@@ -166,7 +166,7 @@ public final class GatewayService implements AutoCloseable {
         return address;
     }
 
-    /** Returns false if the node is draining, has lost its cluster, or lacks keys that other nodes may have. */
+    /** Returns false if the node is draining, has lost its cluster or a stream's leader, or lacks keys that other nodes may have. */
     public boolean isReady() {
         return transport.connections().isAvailable();
     }

@@ -3,16 +3,23 @@ package io.sentinelsync.gateway.service;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.service.IsolationDetector.Suspicion;
 import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.transport.TransportContext;
+import io.sentinelsync.stream.feed.Feeds;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fails a gateway's readiness while its node is isolated from the cluster, and sends its clients to other nodes. */
+/**
+ * Fails a gateway's readiness while its node is isolated from the cluster, or from a stream's leader that another gateway
+ * reaches, and sends its clients to other nodes.
+ */
 final class ReadinessMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(ReadinessMonitor.class);
 
@@ -20,14 +27,22 @@ final class ReadinessMonitor {
     private final TransportContext transport;
     private final Map<String, RuleSetActor> actors;
     private final IsolationDetector isolationDetector;
+    private final PeerFeedCheck peerFeedCheck;
+    private final IsolationDetector streamIsolationDetector;
     private final EvictionPolicy evictionPolicy = new EvictionPolicy();
     private boolean isEvicting;
 
-    ReadinessMonitor(ClusterClient cluster, TransportContext transport, Map<String, RuleSetActor> actors) {
+    ReadinessMonitor(ClusterClient cluster, Feeds feeds, TransportContext transport, Map<String, RuleSetActor> actors) {
         this.cluster = cluster;
         this.transport = transport;
         this.actors = actors;
         isolationDetector = new IsolationDetector(cluster.metadata()::readLatest);
+        peerFeedCheck =
+                new PeerFeedCheck(cluster, feeds, this::collectFeedLiveness, transport.connections()::isAvailable);
+        streamIsolationDetector =
+                new IsolationDetector(() -> CompletableFuture.allOf(collectFeedLiveness().keySet().stream()
+                        .map(feeds::readLatestHead)
+                        .toArray(CompletableFuture<?>[]::new)));
         transport.connections().setReady(!transport.tokenVerifier().awaitsKeys());
     }
 
@@ -37,7 +52,9 @@ final class ReadinessMonitor {
 
     /** Runs once per tick, always on the same thread. */
     void onTimer() {
-        boolean isIsolated = isolationDetector.detectIsolation(assessIsolation());
+        boolean lacksStream = streamIsolationDetector.detectIsolation(
+                peerFeedCheck.detectBetterPeer() ? Suspicion.PARTIAL : Suspicion.NONE);
+        boolean isIsolated = isolationDetector.detectIsolation(assessIsolation()) || lacksStream;
         transport
                 .connections()
                 .setReady(!isIsolated && !transport.tokenVerifier().awaitsKeys());
@@ -51,11 +68,20 @@ final class ReadinessMonitor {
         if (isEvicting) {
             ServiceException failure = GatewayError.GATEWAY_UNAVAILABLE.createException(
                     "This node cannot reach its cluster. Retry at another node.");
-            LOG.warn("{}: This node cannot reach its cluster and sends its clients to other nodes.", failure.getCode());
+            LOG.warn(
+                    "{}: This node cannot reach {} and sends its clients to other nodes.",
+                    failure.getCode(),
+                    lacksStream ? "the leader of a stream" : "its cluster");
             actors.values().forEach(actor -> actor.failRequests(failure));
         } else {
             LOG.info("This node reaches its cluster again and accepts clients.");
         }
+    }
+
+    private Map<StreamId, Boolean> collectFeedLiveness() {
+        Map<StreamId, Boolean> liveness = new HashMap<>();
+        actors.values().forEach(actor -> liveness.putAll(actor.getStatus().feedLiveness()));
+        return liveness;
     }
 
     private Suspicion assessIsolation() {
@@ -72,8 +98,7 @@ final class ReadinessMonitor {
                         == unreachableCount) {
             return Suspicion.TOTAL;
         }
-        boolean lacksFeeds = !actors.isEmpty()
-                && actors.values().stream().noneMatch(actor -> actor.getStatus().hasLiveFeed());
+        boolean lacksFeeds = !actors.isEmpty() && !collectFeedLiveness().containsValue(true);
         return lacksFeeds || (unreachableCount > 0 && 2 * unreachableCount >= nodes.size())
                 ? Suspicion.PARTIAL
                 : Suspicion.NONE;

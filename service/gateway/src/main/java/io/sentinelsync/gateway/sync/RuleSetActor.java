@@ -33,7 +33,10 @@ public final class RuleSetActor {
 
     /** The actor's load at its last tick. */
     public record Status(
-            Map<StreamId, Integer> sessionsByStream, int pendingRequestCount, int bucketCount, boolean hasLiveFeed) {}
+            Map<StreamId, Integer> sessionsByStream,
+            int pendingRequestCount,
+            int bucketCount,
+            Map<StreamId, Boolean> feedLiveness) {}
 
     private final String name;
     private final SyncEnvironment environment;
@@ -47,7 +50,7 @@ public final class RuleSetActor {
     private final UserRateLimiter rateLimiter;
     private final UserWorkLimiter workLimiter;
     private final ListMultimap<Long, Session> sessionsByUser = ArrayListMultimap.create(16, 1);
-    private volatile Status status = new Status(Map.of(), 0, 0, false);
+    private volatile Status status = new Status(Map.of(), 0, 0, Map.of());
     private boolean isClosed;
 
     /**
@@ -195,7 +198,7 @@ public final class RuleSetActor {
                                     view -> view.getSessions().size())),
                     requests.getPendingCount(),
                     views.stream().mapToInt(StreamView::getBucketCount).sum(),
-                    views.stream().anyMatch(StreamView::isLive));
+                    views.stream().collect(Collectors.toMap(StreamView::getStreamId, StreamView::isLive)));
         });
     }
 

@@ -16,7 +16,7 @@ public interface BucketFeed extends AutoCloseable {
     /** Reverts one {@link #prioritizeUser}. */
     void releaseUser(long userKey);
 
-    /** Returns whether a member with a known leader has sent a message in the last few seconds. */
+    /** Returns whether the stream's leader has sent a message in the last few seconds. */
     boolean isLive();
 
     @Override

@@ -239,7 +239,7 @@ final class BucketFeedClient implements BucketFeed {
         }
         sender.role = push.role();
         sender.consumedBytes += push.entry().estimateSize();
-        if (push.role().knowsLeader()) {
+        if (push.role().isLeader()) {
             liveUntilNanos = sender.receivedAtNanos + LIVE_TIMEOUT_NANOS;
         }
         StreamHead newHead = push.entry().head();

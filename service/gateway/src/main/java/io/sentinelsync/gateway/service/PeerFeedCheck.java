@@ -1,0 +1,106 @@
+package io.sentinelsync.gateway.service;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.rpc.TrafficClass;
+import io.sentinelsync.stream.feed.Feeds;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Finds out whether another gateway can serve a stream whose leader this one cannot reach. Only a ready gateway that also
+ * has all of this one's live feeds counts, so two gateways never defer to each other. That gateway must read the stream's
+ * head from a leader with a quorum, so a stream that is down for all gateways affects none.
+ */
+final class PeerFeedCheck {
+    record Query(List<StreamId> liveStreams, List<StreamId> lostStreams) {}
+
+    /** Needs feature level 4. Returns whether the called gateway serves all live streams and one of the lost ones. */
+    private static final RpcMethod<Query, Boolean> COMPARE_FEEDS = new RpcMethod<>(
+            "gateway.compareFeeds", TrafficClass.CONTROL, Codec.ofJson(Query.class), RpcMethod.ACKNOWLEDGEMENT);
+
+    private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
+
+    private final ClusterClient cluster;
+    private final Feeds feeds;
+    private final Supplier<Map<StreamId, Boolean>> feedLiveness;
+    private final BooleanSupplier isReady;
+    private CompletableFuture<Boolean> comparison = completedFuture(false);
+    private boolean hasBetterPeer;
+
+    /** {@code feedLiveness} returns whether each of this gateway's feeds is live. */
+    PeerFeedCheck(
+            ClusterClient cluster,
+            Feeds feeds,
+            Supplier<Map<StreamId, Boolean>> feedLiveness,
+            BooleanSupplier isReady) {
+        this.cluster = cluster;
+        this.feeds = feeds;
+        this.feedLiveness = feedLiveness;
+        this.isReady = isReady;
+        cluster.rpc().register(COMPARE_FEEDS, this::answerQuery);
+    }
+
+    /** Returns the result of the last comparison, and starts the next. Call it once per tick, always on the same thread. */
+    boolean detectBetterPeer() {
+        MetadataView metadata = cluster.metadata().getView();
+        Map<StreamId, Boolean> liveness = feedLiveness.get();
+        // If all members answer heartbeats, the feed is silent because of an overload, which moving clients would
+        // spread.
+        List<StreamId> lostStreams = liveness.keySet().stream()
+                .filter(streamId -> !liveness.get(streamId) && hasUnreachableMember(metadata, streamId))
+                .toList();
+        if (lostStreams.isEmpty() || !metadata.isEnabled(FeatureLevel.LEVEL_4)) {
+            comparison = completedFuture(false);
+            hasBetterPeer = false;
+        } else if (comparison.isDone()) {
+            hasBetterPeer = comparison.join();
+            var query =
+                    new Query(liveness.keySet().stream().filter(liveness::get).toList(), lostStreams);
+            comparison = Futures.collectResults(
+                            metadata.list(NodeRecord.TABLE).stream()
+                                    .filter(node -> node.hasRole(Role.GATEWAY)
+                                            && cluster.liveness().isAlive(node.id()))
+                                    .map(node -> cluster.rpc().call(node.address(), COMPARE_FEEDS, query, TIMEOUT)),
+                            isBetter -> isBetter)
+                    .thenApply(answers -> answers.contains(true));
+        }
+        return hasBetterPeer;
+    }
+
+    private boolean hasUnreachableMember(MetadataView metadata, StreamId streamId) {
+        return metadata.get(StreamPlacement.TABLE.getKey(streamId)).stream()
+                .flatMap(placement -> metadata.list(NodeRecord.TABLE).stream()
+                        .map(NodeRecord::id)
+                        .filter(placement::hasMember))
+                .anyMatch(member -> !cluster.liveness().isAlive(member));
+    }
+
+    private CompletableFuture<Boolean> answerQuery(Query query) {
+        Map<StreamId, Boolean> liveness = feedLiveness.get();
+        if (!isReady.getAsBoolean()
+                || !query.liveStreams().stream().allMatch(streamId -> liveness.getOrDefault(streamId, false))) {
+            return completedFuture(false);
+        }
+        return query.lostStreams().stream()
+                .filter(streamId -> liveness.getOrDefault(streamId, false))
+                .findFirst()
+                .map(streamId -> feeds.readLatestHead(streamId).thenApply(head -> true))
+                .orElseGet(() -> completedFuture(false));
+    }
+}
