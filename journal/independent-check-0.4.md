@@ -71,13 +71,15 @@ None was a wrong answer. Each fix has a test that failed before it.
 3. In a new cluster whose founders had different host names for the source, a founder could record its address, finish its start and then lose the election. A deployment on it failed with
    `SOURCE_MISMATCH`, which failed the setup of `DatabaseIdentityIT` once. The node now verifies its address before it refuses a deployment (`SentinelServiceTest`).
 
-## Observed and not changed
+Two more observations were isolated and fixed after the check, so the runs above do not cover their fixes.
 
-- In the partition with a node between two groups, a stream's majority was in one group, and the gateways of the other still had a metadata quorum. Requests failed with `CHECKPOINT_REQUEST_TIMEOUT`,
-  one client waited for the last 100 s of that partition, and checkpoint IDs jumped by a fence every few seconds. The likely cause is that such a gateway stays ready although it cannot reach the stream's leader.
-  Kills and pauses overlapped, and the case was not isolated.
-- Clients lost all rows when a script dropped the sentinel and, 300 ms apart, two collections of 300 documents, and when it dropped the collections 100 ms or more before the sentinel.
-  [The manual](../docs/cluster.md#when-the-database-is-emptied) excludes drops before the sentinel's, and those after the re-snapshot. The order of the re-snapshot and the first drop was not recorded.
+4. In the partition with a node between two groups, requests failed with `CHECKPOINT_REQUEST_TIMEOUT`, one client waited for 100 s, and checkpoint IDs jumped by a fence every few seconds.
+   The cause was a gateway that had a metadata quorum and stayed ready, although it could not reach a stream's leader. See [Partial partitions](partial-partitions.md).
+5. Clients lost all rows when a script dropped the sentinel and then, 300 ms apart, two collections of 300 documents. In a repetition, the first drop preceded the end of the re-snapshot by 170 ms.
+   The second check passed, because it compared the 300 remaining documents with half of the largest table, and the second drop was then an ordinary deletion. The check now also fails if a replicated
+   collection has disappeared since the repair (`DataLossGuardTest`). With that change and drops 250 to 400 ms apart, 7 of 10 runs held the stream. In the other three, the re-snapshot had completed
+   27 to 135 ms before the first drop, which [the manual](../docs/cluster.md#when-the-database-is-emptied) excludes, as it does drops before the sentinel's. In one earlier run, the rows were lost although the
+   drop preceded the completion by 76 ms. It probably fell between the check and the publication, but that run did not record the time of the check.
 
 ## Not covered
 

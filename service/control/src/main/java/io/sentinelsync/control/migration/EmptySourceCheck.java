@@ -8,10 +8,13 @@ import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.sentinel.service.DataLossCheck;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.Source;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Compares what each stream has replicated with what its collections hold now. */
 public final class EmptySourceCheck implements DataLossCheck {
@@ -58,6 +61,22 @@ public final class EmptySourceCheck implements DataLossCheck {
         return Optional.empty();
     }
 
+    @Override
+    public List<String> listCollections(StreamId streamId) {
+        return cluster.metadata()
+                .getView()
+                .get(StreamRecord.TABLE.getKey(streamId))
+                .map(stream -> stream.compileRules(stream.getLatestRules(), SyncRules.ANY_DATABASE))
+                .map(rules -> listNames(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())))
+                .orElse(List.of());
+    }
+
+    @Override
+    public List<String> listMissingCollections(List<String> collections) {
+        Set<String> existing = Set.copyOf(listNames(CollectionFilter.of(collections, List.of())));
+        return collections.stream().filter(name -> !existing.contains(name)).toList();
+    }
+
     /** One document can have rows in several tables, so only the largest table gives a lower bound. */
     private long countReplicatedDocuments(StreamRecord stream) {
         return new ReplicatorClient(cluster)
@@ -67,12 +86,14 @@ public final class EmptySourceCheck implements DataLossCheck {
     }
 
     private long countSourceDocuments(StreamRecord stream) {
-        SyncRules rules = stream.compileRules(stream.getLatestRules(), SyncRules.ANY_DATABASE);
-        return source
-                .listCollections(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))
-                .collections()
-                .stream()
-                .mapToLong(collection -> source.estimateDocumentCount(collection.name()))
+        return listCollections(stream.id()).stream()
+                .mapToLong(source::estimateDocumentCount)
                 .sum();
+    }
+
+    private List<String> listNames(CollectionFilter filter) {
+        return source.listCollections(filter).collections().stream()
+                .map(CollectionInfo::name)
+                .toList();
     }
 }

@@ -1,5 +1,7 @@
 package io.sentinelsync.sentinel.service;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.EventLog;
@@ -22,19 +24,28 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Makes a re-snapshot that a missing sentinel causes wait for an operator if it would remove most rows. A script can drop
  * the collections after the sentinel, so each stream is checked twice: before the repair, and again before it publishes
- * the re-snapshot. A fence makes the stream ask for the second check. Thread-safe.
+ * the re-snapshot. A fence makes the stream ask for the second check. That check can run between two of the
+ * script's drops, when most documents still exist, so one collection that has disappeared since the first check fails it too.
+ * Thread-safe.
  */
 final class DataLossGuard {
     /** What each stream had replicated when the sentinel was found missing, by stream ID, until its second check. */
-    record Baseline(Map<String, Long> documentCounts) {
+    record Baseline(
+            Map<String, Long> documentCounts,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<String>> collections) {
         static final MetadataKey<Baseline> KEY = new MetadataKey<>("resnapshot-baseline", Baseline.class);
 
         Baseline {
             documentCounts = ImmutableSortedMap.copyOf(documentCounts);
+            collections = ImmutableSortedMap.copyOf(Maps.filterKeys(collections, documentCounts::containsKey));
         }
 
-        static Map<String, Long> readCounts(MetadataView metadataView) {
-            return metadataView.get(KEY).map(Baseline::documentCounts).orElse(Map.of());
+        static Baseline readFrom(MetadataView metadataView) {
+            return metadataView.get(KEY).orElse(new Baseline(Map.of(), Map.of()));
+        }
+
+        Baseline removeStream(String key) {
+            return new Baseline(Maps.filterKeys(documentCounts, other -> !other.equals(key)), collections);
         }
     }
 
@@ -63,8 +74,11 @@ final class DataLossGuard {
             holdStreams(inspected, loss.get());
             return;
         }
+        Map<StreamId, List<String>> currentCollections = Maps.toMap(counts.keySet(), check::listCollections);
         metadata.update((metadataView, changes) -> {
-                    Map<String, Long> baseline = new HashMap<>(Baseline.readCounts(metadataView));
+                    Baseline stored = Baseline.readFrom(metadataView);
+                    Map<String, Long> baseline = new HashMap<>(stored.documentCounts());
+                    Map<String, List<String>> collections = new HashMap<>(stored.collections());
                     List<StreamId> added = counts.keySet().stream()
                             .filter(id -> !baseline.containsKey(id.toString()))
                             .toList();
@@ -76,9 +90,10 @@ final class DataLossGuard {
                     }
                     for (StreamId streamId : added) {
                         baseline.put(streamId.toString(), counts.get(streamId));
+                        collections.put(streamId.toString(), currentCollections.get(streamId));
                         epoch = epoch.addFence(streamId);
                     }
-                    changes.put(Baseline.KEY, new Baseline(baseline));
+                    changes.put(Baseline.KEY, new Baseline(baseline, collections));
                     // A further epoch starts above the fences, and no stream accepts its events without having read
                     // them.
                     changes.put(SentinelEpoch.KEY, epoch.createSuccessor(0, 0));
@@ -90,19 +105,27 @@ final class DataLossGuard {
     void checkStream(StreamId streamId) {
         MetadataView latest = metadata.readLatest().join();
         String key = streamId.toString();
-        Long count = Baseline.readCounts(latest).get(key);
+        Baseline baseline = Baseline.readFrom(latest);
+        Long count = baseline.documentCounts().get(key);
         if (count == null) {
             return;
         }
-        Optional<String> loss = check.findDataLoss(Map.of(streamId, count));
+        Optional<String> loss = check.findDataLoss(Map.of(streamId, count))
+                .or(() -> findDroppedCollections(baseline.collections().getOrDefault(key, List.of())));
         if (loss.isPresent()) {
             holdStreams(SourceRecord.readFrom(latest), loss.get());
             throw createHoldError(loss.get());
         }
         metadata.update((metadataView, changes) -> changes.put(
-                        Baseline.KEY,
-                        new Baseline(Maps.filterKeys(Baseline.readCounts(metadataView), other -> !other.equals(key)))))
+                        Baseline.KEY, Baseline.readFrom(metadataView).removeStream(key)))
                 .join();
+    }
+
+    private Optional<String> findDroppedCollections(List<String> collections) {
+        List<String> missing = check.listMissingCollections(collections);
+        return missing.isEmpty()
+                ? Optional.empty()
+                : Optional.of("collections=%s were dropped after the sentinel.".formatted(missing));
     }
 
     /** The hold is stored, because it must outlast a restore that has written only a part of the documents. */
@@ -127,7 +150,7 @@ final class DataLossGuard {
     private ServiceException createHoldError(String reason) {
         return new ServiceException(
                 SentinelError.SOURCE_EMPTY, """
-                The sentinel and most documents have disappeared from database=%s. %s Replication has stopped, and \
+                The sentinel and replicated documents have disappeared from database=%s. %s Replication has stopped, and \
                 clients keep their last checkpoint. Remedy: restore the database if the loss is unintended. Then run \
                 `sentinel-sync cluster confirm-resnapshot --database %s`.\
                 """.formatted(address.database(), reason, address.database()));

@@ -17,6 +17,24 @@ class DataLossGuardTest {
     private static final StreamId STREAM_ID = new StreamId(7);
 
     private boolean isSourceEmpty;
+    private List<String> existingCollections = List.of("notes", "orders");
+
+    @Test
+    void holdsStreamThatLosesOneCollectionAfterRepair() {
+        DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
+        existingCollections = List.of("orders");
+
+        assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("collections=[notes]");
+    }
+
+    @Test
+    void ignoresCollectionThatIsDroppedAfterSecondCheck() {
+        DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
+        guard.checkStream(STREAM_ID);
+        existingCollections = List.of("orders");
+
+        assertThatCode(() -> guard.checkStream(STREAM_ID)).doesNotThrowAnyException();
+    }
 
     @Test
     void holdsStreamWhoseDocumentsDisappearAfterRepair() {
@@ -41,6 +59,18 @@ class DataLossGuardTest {
             @Override
             public Map<StreamId, Long> countReplicatedDocuments() {
                 return Map.of(STREAM_ID, 100L);
+            }
+
+            @Override
+            public List<String> listCollections(StreamId streamId) {
+                return existingCollections;
+            }
+
+            @Override
+            public List<String> listMissingCollections(List<String> collections) {
+                return collections.stream()
+                        .filter(name -> !existingCollections.contains(name))
+                        .toList();
             }
 
             @Override
