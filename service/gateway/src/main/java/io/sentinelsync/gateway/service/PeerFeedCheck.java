@@ -63,7 +63,7 @@ final class PeerFeedCheck {
         // If all members answer heartbeats, the feed is silent because of an overload, which moving clients would
         // spread.
         List<StreamId> lostStreams = liveness.keySet().stream()
-                .filter(streamId -> !liveness.get(streamId) && hasUnreachableMember(metadata, streamId))
+                .filter(streamId -> !liveness.getOrDefault(streamId, false) && hasUnreachableMember(metadata, streamId))
                 .toList();
         if (lostStreams.isEmpty() || !metadata.isEnabled(FeatureLevel.LEVEL_4)) {
             comparison = completedFuture(false);
