@@ -62,9 +62,22 @@ public final class BinaryWriter {
 
     /** Writes {@code bytes} without a length prefix. */
     public BinaryWriter writeRaw(Bytes bytes) {
-        reserveBytes(bytes.length());
-        System.arraycopy(bytes.array(), bytes.offset(), buffer, size, bytes.length());
-        size += bytes.length();
+        return writeRaw(bytes.array(), bytes.offset(), bytes.length());
+    }
+
+    public BinaryWriter writeRaw(byte[] array, int offset, int length) {
+        reserveBytes(length);
+        System.arraycopy(array, offset, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    /** Writes {@code text}, which must be ASCII, without a length prefix. */
+    @SuppressWarnings("deprecation") // The method copies the low byte of each character, and allocates nothing.
+    public BinaryWriter writeAscii(String text) {
+        reserveBytes(text.length());
+        text.getBytes(0, text.length(), buffer, size);
+        size += text.length();
         return this;
     }
 

@@ -15,8 +15,8 @@ final class BsonLineWriter implements DocumentWriter {
     private int depth;
     private @Nullable String nextName;
 
-    BsonLineWriter(int expectedSize) {
-        output = new BinaryWriter(expectedSize);
+    BsonLineWriter(BinaryWriter output) {
+        this.output = output;
     }
 
     @Override
@@ -67,11 +67,6 @@ final class BsonLineWriter implements DocumentWriter {
         writeElementHeader(BsonType.BOOLEAN).writeBoolean(value);
     }
 
-    @Override
-    public Bytes finishLine() {
-        return output.toBytes();
-    }
-
     private void startContainer(BsonType type) {
         if (depth > 0) {
             writeElementHeader(type);
@@ -84,6 +79,6 @@ final class BsonLineWriter implements DocumentWriter {
     private BinaryWriter writeElementHeader(BsonType type) {
         String name = nextName != null ? nextName : Integer.toString(elementCounts[depth - 1]++);
         nextName = null;
-        return output.writeByte(type.getValue()).writeRaw(Bytes.fromUtf8(name)).writeByte(0);
+        return output.writeByte(type.getValue()).writeAscii(name).writeByte(0);
     }
 }

@@ -1,10 +1,10 @@
 package io.sentinelsync.gateway.protocol;
 
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.ResolvedStream;
 import io.sentinelsync.rules.StreamError;
 import io.sentinelsync.rules.SubscriptionReason;
-import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +29,11 @@ public record CheckpointLine(
     }
 
     @Override
-    public Bytes encode(Encoding encoding) {
-        return encoding.encodeLine(streams == null ? "checkpoint_diff" : "checkpoint", estimateSize(), this::writeTo);
+    public Bytes encode(Encoding encoding, BinaryWriter buffer) {
+        return encoding.encodeLine(streams == null ? "checkpoint_diff" : "checkpoint", this::writeTo, buffer);
     }
 
-    private void writeTo(DocumentWriter writer) throws IOException {
+    private void writeTo(DocumentWriter writer) {
         writer.startObject();
         writer.writeName("last_op_id").writeId(checkpointId);
         writer.writeName("write_checkpoint").writeId(checkpointId);
@@ -57,7 +57,7 @@ public record CheckpointLine(
         writer.endObject();
     }
 
-    private static void writeBucket(Bucket bucket, DocumentWriter writer) throws IOException {
+    private static void writeBucket(Bucket bucket, DocumentWriter writer) {
         writer.startObject();
         writer.writeName("bucket").writeString(bucket.name());
         writer.writeName("checksum").writeInt(bucket.checksum());
@@ -74,7 +74,7 @@ public record CheckpointLine(
         writer.endObject();
     }
 
-    private static void writeStream(ResolvedStream stream, DocumentWriter writer) throws IOException {
+    private static void writeStream(ResolvedStream stream, DocumentWriter writer) {
         writer.startObject();
         writer.writeName("name").writeString(stream.name());
         writer.writeName("is_default").writeBoolean(stream.isDefault());

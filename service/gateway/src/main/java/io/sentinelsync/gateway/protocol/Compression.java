@@ -22,15 +22,15 @@ public enum Compression {
     public BodyEncoder createEncoder(Encoding encoding) {
         return switch (this) {
             case GZIP -> new GzipBodyEncoder(encoding);
-            case ZSTD -> (lines, isBulk) -> List.of(createZstdFrame(encodeEach(lines, encoding)));
-            case IDENTITY -> (lines, isBulk) -> encodeEach(lines, encoding);
+            case ZSTD -> (lines, isBulk, buffer) -> List.of(createZstdFrame(encodeEach(lines, encoding, buffer)));
+            case IDENTITY -> (lines, isBulk, buffer) -> encodeEach(lines, encoding, buffer);
         };
     }
 
-    private static List<Bytes> encodeEach(List<SyncLine> lines, Encoding encoding) {
+    private static List<Bytes> encodeEach(List<SyncLine> lines, Encoding encoding, BinaryWriter buffer) {
         List<Bytes> parts = new ArrayList<>(lines.size());
         for (SyncLine line : lines) {
-            parts.add(line.encode(encoding));
+            parts.add(line.encode(encoding, buffer));
         }
         return parts;
     }

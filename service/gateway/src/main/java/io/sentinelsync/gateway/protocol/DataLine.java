@@ -1,20 +1,21 @@
 package io.sentinelsync.gateway.protocol;
 
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RowKey;
 import io.sentinelsync.stream.compression.RowDecompressor;
-import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Operations of one bucket. An instance is shared by all its recipients and caches its encoded forms. */
+/** Operations of one bucket. A line that several recipients share caches its encoded forms. */
 public final class DataLine implements SyncLine {
     private final String bucket;
     private final long after;
     private final boolean hasMore;
     private final List<Operation> operations;
     private final RowDecompressor decompressor;
+    private final boolean isShared;
     private final int estimatedSize;
     // Threads that race to fill a cache compute equal values.
     private volatile @Nullable Bytes json;
@@ -24,7 +25,13 @@ public final class DataLine implements SyncLine {
 
     /** {@code bucket} is the name that clients see, and {@code operations} is not empty. {@code decompressor} has their dictionaries. */
     public DataLine(
-            String bucket, long after, boolean hasMore, List<Operation> operations, RowDecompressor decompressor) {
+            String bucket,
+            long after,
+            boolean hasMore,
+            List<Operation> operations,
+            RowDecompressor decompressor,
+            boolean isShared) {
+        this.isShared = isShared;
         this.decompressor = decompressor;
         this.bucket = bucket;
         this.after = after;
@@ -61,10 +68,15 @@ public final class DataLine implements SyncLine {
     }
 
     @Override
-    public Bytes encode(Encoding encoding) {
+    public Bytes encode(Encoding encoding, BinaryWriter buffer) {
+        if (!isShared) {
+            buffer.reserveBytes(estimatedSize);
+            return encoding.encodeLine("data", this::writeTo, buffer);
+        }
         Bytes encoded = encoding == Encoding.BSON ? bson : json;
         if (encoded == null) {
-            encoded = encoding.encodeLine("data", estimatedSize, this::writeTo);
+            encoded = Bytes.wrap(encoding.encodeLine("data", this::writeTo, new BinaryWriter(estimatedSize))
+                    .toArray());
             if (encoding == Encoding.BSON) {
                 bson = encoded;
             } else {
@@ -74,11 +86,11 @@ public final class DataLine implements SyncLine {
         return encoded;
     }
 
-    /** Returns the line as DEFLATE blocks that refer to no earlier output. */
-    Bytes getDeflatedBytes(Encoding encoding) {
+    /** Returns {@code encoded}, the result of {@link #encode}, as DEFLATE blocks that refer to no earlier output. */
+    Bytes getDeflatedBytes(Encoding encoding, Bytes encoded) {
         Bytes deflated = encoding == Encoding.BSON ? deflatedBson : deflatedJson;
         if (deflated == null) {
-            deflated = GzipBodyEncoder.deflateIndependently(encode(encoding));
+            deflated = GzipBodyEncoder.deflateIndependently(encoded);
             if (encoding == Encoding.BSON) {
                 deflatedBson = deflated;
             } else {
@@ -88,7 +100,7 @@ public final class DataLine implements SyncLine {
         return deflated;
     }
 
-    private void writeTo(DocumentWriter writer) throws IOException {
+    private void writeTo(DocumentWriter writer) {
         writer.startObject();
         writer.writeName("bucket").writeString(bucket);
         writer.writeName("after").writeId(after);
@@ -102,7 +114,7 @@ public final class DataLine implements SyncLine {
         writer.endObject();
     }
 
-    private void writeOperation(Operation operation, DocumentWriter writer) throws IOException {
+    private void writeOperation(Operation operation, DocumentWriter writer) {
         writer.startObject();
         writer.writeName("op_id").writeId(operation.opId());
         writer.writeName("op").writeString(operation.kind().name());

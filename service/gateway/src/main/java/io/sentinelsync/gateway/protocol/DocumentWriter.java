@@ -1,36 +1,35 @@
 package io.sentinelsync.gateway.protocol;
 
 import io.sentinelsync.core.Bytes;
-import java.io.IOException;
 
 /** Writes one line as JSON or BSON, so that each line's structure is declared once. */
 interface DocumentWriter {
-    /** Names the next value. Array elements have no name. */
-    DocumentWriter writeName(String name) throws IOException;
+    /** Names the next value; {@code name} is ASCII and needs no escaping. Array elements have no name. */
+    DocumentWriter writeName(String name);
 
-    void startObject() throws IOException;
+    void startObject();
 
-    void endObject() throws IOException;
+    void endObject();
 
-    void startArray() throws IOException;
+    void startArray();
 
-    void endArray() throws IOException;
+    void endArray();
 
-    void writeUtf8(Bytes text) throws IOException;
+    void writeUtf8(Bytes text);
 
-    void writeInt(int value) throws IOException;
+    void writeInt(int value);
 
-    void writeBoolean(boolean value) throws IOException;
+    void writeBoolean(boolean value);
 
-    /** Returns the line with its framing. */
-    Bytes finishLine() throws IOException;
+    /** Writes the bytes that separate the line from the next one. */
+    default void finishLine() {}
 
-    default void writeString(String text) throws IOException {
+    default void writeString(String text) {
         writeUtf8(Bytes.fromUtf8(text));
     }
 
     /** Operation and checkpoint IDs are decimal strings in every encoding. */
-    default void writeId(long id) throws IOException {
+    default void writeId(long id) {
         writeString(Long.toString(id));
     }
 }

@@ -1,8 +1,8 @@
 package io.sentinelsync.gateway.protocol;
 
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 
 /** The encodings of a sync stream's lines. */
 public enum Encoding {
@@ -19,20 +19,14 @@ public enum Encoding {
         return mediaType;
     }
 
-    interface ValueWriter {
-        void writeValue(DocumentWriter writer) throws IOException;
-    }
-
-    /** Encodes a line, which has exactly one top-level key. */
-    Bytes encodeLine(String key, int expectedSize, ValueWriter value) {
-        try {
-            DocumentWriter writer = this == BSON ? new BsonLineWriter(expectedSize) : JsonLineWriter.startLine();
-            writer.startObject();
-            value.writeValue(writer.writeName(key));
-            writer.endObject();
-            return writer.finishLine();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** Appends a line, which has exactly one top-level key, to {@code output}. Returns a view of the line. */
+    Bytes encodeLine(String key, Consumer<DocumentWriter> valueWriter, BinaryWriter output) {
+        int startOffset = output.size();
+        DocumentWriter writer = this == BSON ? new BsonLineWriter(output) : new JsonLineWriter(output);
+        writer.startObject();
+        valueWriter.accept(writer.writeName(key));
+        writer.endObject();
+        writer.finishLine();
+        return output.toBytes().slice(startOffset, output.size() - startOffset);
     }
 }

@@ -46,16 +46,16 @@ final class GzipBodyEncoder implements BodyEncoder {
     }
 
     @Override
-    public List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk) {
+    public List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
         List<Bytes> parts = new ArrayList<>(2 * lines.size() + 1);
         parts.add(unsentHeader);
         unsentHeader = Bytes.EMPTY;
         for (SyncLine line : lines) {
-            Bytes input = line.encode(encoding);
+            Bytes input = line.encode(encoding, buffer);
             crc.update(input.array(), input.offset(), input.length());
             inputSize += input.length();
             if (isBulk && line instanceof DataLine data) {
-                parts.add(data.getDeflatedBytes(encoding));
+                parts.add(data.getDeflatedBytes(encoding, input));
                 continue;
             }
             for (int offset = 0; offset < input.length(); offset += MAX_STORED_BLOCK_BYTES) {

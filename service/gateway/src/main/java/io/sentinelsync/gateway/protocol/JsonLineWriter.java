@@ -1,91 +1,124 @@
 package io.sentinelsync.gateway.protocol;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactoryBuilder;
-import com.fasterxml.jackson.core.JsonGenerator;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
-/** Writes one NDJSON line. Row data is escaped as bytes, without decoding it. */
+/**
+ * Writes one NDJSON line. Row data is escaped as bytes, without decoding it. Jackson's generator examines one byte at a
+ * time and takes several times as long; see journal/gateway-checkpoint-cost.md.
+ */
 final class JsonLineWriter implements DocumentWriter {
-    private static final JsonFactory FACTORY =
-            new JsonFactoryBuilder().rootValueSeparator((String) null).build();
-    private static final int MAX_REUSED_BYTES = 1 << 20;
-    /** Creating a generator and its buffer costs as much as a typical line. Only a few threads encode lines. */
-    private static final ThreadLocal<@Nullable JsonLineWriter> IDLE_WRITER = new ThreadLocal<>();
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private final ByteArrayOutputStream output = new ByteArrayOutputStream();
-    private final JsonGenerator generator;
+    /** Multiplying a byte by this repeats it in all eight bytes of a long. */
+    private static final long EACH_BYTE = 0x0101010101010101L;
 
-    private JsonLineWriter() throws IOException {
-        generator = FACTORY.createGenerator(output);
-    }
+    private final BinaryWriter output;
+    private boolean needsComma;
 
-    /** Returns a writer that must not be used after {@link #finishLine}. */
-    static JsonLineWriter startLine() throws IOException {
-        JsonLineWriter writer = IDLE_WRITER.get();
-        // A writer whose line fails is never reused.
-        IDLE_WRITER.set(null);
-        return writer != null ? writer : new JsonLineWriter();
+    JsonLineWriter(BinaryWriter output) {
+        this.output = output;
     }
 
     @Override
-    public DocumentWriter writeName(String name) throws IOException {
-        generator.writeFieldName(name);
+    public DocumentWriter writeName(String name) {
+        startValue().writeByte('"').writeAscii(name).writeByte('"').writeByte(':');
+        needsComma = false;
         return this;
     }
 
     @Override
-    public void startObject() throws IOException {
-        generator.writeStartObject();
+    public void startObject() {
+        startValue().writeByte('{');
+        needsComma = false;
     }
 
     @Override
-    public void endObject() throws IOException {
-        generator.writeEndObject();
+    public void endObject() {
+        output.writeByte('}');
+        needsComma = true;
     }
 
     @Override
-    public void startArray() throws IOException {
-        generator.writeStartArray();
+    public void startArray() {
+        startValue().writeByte('[');
+        needsComma = false;
     }
 
     @Override
-    public void endArray() throws IOException {
-        generator.writeEndArray();
+    public void endArray() {
+        output.writeByte(']');
+        needsComma = true;
     }
 
     @Override
-    public void writeUtf8(Bytes text) throws IOException {
-        generator.writeUTF8String(text.array(), text.offset(), text.length());
-    }
-
-    @Override
-    public void writeId(long id) throws IOException {
-        generator.writeString(Long.toString(id));
-    }
-
-    @Override
-    public void writeInt(int value) throws IOException {
-        generator.writeNumber(value);
-    }
-
-    @Override
-    public void writeBoolean(boolean value) throws IOException {
-        generator.writeBoolean(value);
-    }
-
-    @Override
-    public Bytes finishLine() throws IOException {
-        generator.writeRaw('\n');
-        generator.flush();
-        byte[] line = output.toByteArray();
-        if (line.length <= MAX_REUSED_BYTES) {
-            output.reset();
-            IDLE_WRITER.set(this);
+    public void writeUtf8(Bytes text) {
+        startValue().writeByte('"');
+        byte[] array = text.array();
+        int start = text.offset();
+        int end = start + text.length();
+        for (int index; (index = findByteToEscape(array, start, end)) < end; start = index + 1) {
+            output.writeRaw(array, start, index - start).writeByte('\\');
+            if (array[index] < ' ') {
+                output.writeAscii("u00")
+                        .writeByte(Character.forDigit(array[index] / 16, 16))
+                        .writeByte(Character.forDigit(array[index] % 16, 16));
+            } else {
+                output.writeByte(array[index]);
+            }
         }
-        return Bytes.wrap(line);
+        output.writeRaw(array, start, end - start).writeByte('"');
+    }
+
+    @Override
+    public void writeId(long id) {
+        startValue().writeByte('"').writeAscii(Long.toString(id)).writeByte('"');
+    }
+
+    @Override
+    public void writeInt(int value) {
+        startValue().writeAscii(Integer.toString(value));
+    }
+
+    @Override
+    public void writeBoolean(boolean value) {
+        startValue().writeAscii(Boolean.toString(value));
+    }
+
+    @Override
+    public void finishLine() {
+        output.writeByte('\n');
+    }
+
+    private BinaryWriter startValue() {
+        if (needsComma) {
+            output.writeByte(',');
+        }
+        needsComma = true;
+        return output;
+    }
+
+    /** Returns the index of the first quote, backslash or control character from {@code start}, or else {@code end}. */
+    private static int findByteToEscape(byte[] array, int start, int end) {
+        int index = start;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long word = (long) LONG_VIEW.get(array, index);
+            // Each subtraction sets the high bit of a matching byte. Its borrow can mark only later bytes.
+            long differences = ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
+                    | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE)
+                    | (word - ' ' * EACH_BYTE);
+            long matches = differences & ~word & (0x80 * EACH_BYTE);
+            if (matches != 0) {
+                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+            }
+        }
+        while (index < end && array[index] != '"' && array[index] != '\\' && (array[index] & 0xFF) >= ' ') {
+            index++;
+        }
+        return index;
     }
 }

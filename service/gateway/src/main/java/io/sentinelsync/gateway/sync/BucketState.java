@@ -205,12 +205,13 @@ final class BucketState {
                 return shared;
             }
             if (shared.getAfterOpId() <= afterOpId) {
-                return createLine(afterOpId, Math.min(lastOpId, shared.getLastOpId()));
+                return createLine(afterOpId, Math.min(lastOpId, shared.getLastOpId()), false);
             }
             throughOpId = Math.min(lastOpId, shared.getAfterOpId());
         }
-        DataLine line = createLine(afterOpId, throughOpId);
-        if (line != null && subscribers.size() > 1) {
+        boolean isShared = subscribers.size() > 1;
+        DataLine line = createLine(afterOpId, throughOpId, isShared);
+        if (line != null && isShared) {
             if (sharedLines == null) {
                 sharedLines = new TreeMap<>();
             }
@@ -219,7 +220,7 @@ final class BucketState {
         return line;
     }
 
-    private @Nullable DataLine createLine(long afterOpId, long throughOpId) {
+    private @Nullable DataLine createLine(long afterOpId, long throughOpId, boolean isShared) {
         List<Operation> operations = new ArrayList<>(2);
         long previousOpId = baseOpId;
         for (Iterator<Operation> iterator = iterateNewestFirst(); iterator.hasNext(); ) {
@@ -239,7 +240,7 @@ final class BucketState {
         }
         List<Operation> included = count == operations.size() ? operations : List.copyOf(operations.subList(0, count));
         return view.getDecompressor().hasDictionaries(included)
-                ? new DataLine(clientName, previousOpId, false, included, view.getDecompressor())
+                ? new DataLine(clientName, previousOpId, false, included, view.getDecompressor(), isShared)
                 : null;
     }
 

@@ -17,7 +17,8 @@ record Page(@Nullable DataLine line, @Nullable BucketRange nextRange) {
         return new Page(
                 page.operations().isEmpty()
                         ? null
-                        : new DataLine(clientName, range.afterOpId(), page.hasMore(), page.operations(), decompressor),
+                        : new DataLine(
+                                clientName, range.afterOpId(), page.hasMore(), page.operations(), decompressor, true),
                 page.hasMore() ? page.getNextRange() : null);
     }
 }

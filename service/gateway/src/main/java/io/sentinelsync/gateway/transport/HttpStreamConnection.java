@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
@@ -67,8 +68,8 @@ final class HttpStreamConnection extends StreamConnection {
     }
 
     @Override
-    List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk) {
-        return bodyEncoder.encodeLines(lines, isBulk);
+    List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
+        return bodyEncoder.encodeLines(lines, isBulk, buffer);
     }
 
     @Override

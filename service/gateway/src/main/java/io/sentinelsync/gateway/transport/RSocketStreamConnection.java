@@ -4,11 +4,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
-import io.sentinelsync.gateway.protocol.Compression;
 import io.sentinelsync.gateway.protocol.Encoding;
 import io.sentinelsync.gateway.protocol.RSocketFrame;
 import io.sentinelsync.gateway.protocol.SyncLine;
@@ -45,8 +45,11 @@ final class RSocketStreamConnection extends StreamConnection {
     void writeResponseStart() {}
 
     @Override
-    List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk) {
-        return Compression.IDENTITY.createEncoder(Encoding.BSON).encodeLines(lines, isBulk);
+    List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
+        // Lines can wait for credit, while the event loop reuses its buffer for other connections.
+        return lines.stream()
+                .map(line -> line.encode(Encoding.BSON, new BinaryWriter()))
+                .toList();
     }
 
     @Override

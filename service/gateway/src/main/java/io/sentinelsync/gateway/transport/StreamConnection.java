@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
@@ -98,9 +99,9 @@ abstract class StreamConnection implements SessionOutput {
     abstract void writeResponseStart();
 
     /** Returns the bytes of {@code lines}. Runs on a worker if {@code isBulk}; calls never overlap. */
-    abstract List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk);
+    abstract List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer);
 
-    /** Frames and flushes the result of {@link #encodeLines}, which has {@code byteCount} bytes. */
+    /** Frames and flushes the result of {@link #encodeLines}, which has {@code byteCount} bytes. The buffer of that result is reused after the call. */
     abstract ChannelFuture writeEncoded(List<Bytes> parts, int byteCount);
 
     abstract ChannelFuture writeResponseEnd();
@@ -215,11 +216,12 @@ abstract class StreamConnection implements SessionOutput {
             return;
         }
         if (!batch.needsWorker()) {
-            writeBatch(batch, () -> encodeLines(batch.lines, false));
+            writeBatch(batch, () -> encodeLines(batch.lines, false, writeScheduler.takeBuffer()));
             return;
         }
         isEncoding = true;
-        var encoded = CompletableFuture.supplyAsync(() -> encodeLines(batch.lines, true), context.encodingExecutor());
+        var encoded = CompletableFuture.supplyAsync(
+                () -> encodeLines(batch.lines, true, new BinaryWriter()), context.encodingExecutor());
         Futures.onCompletion(
                 encoded,
                 (parts, failure) -> {

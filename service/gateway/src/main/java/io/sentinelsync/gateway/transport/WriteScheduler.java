@@ -1,6 +1,7 @@
 package io.sentinelsync.gateway.transport;
 
 import io.netty.channel.EventLoop;
+import io.sentinelsync.core.BinaryWriter;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -16,6 +17,7 @@ final class WriteScheduler extends EventLoopWork {
     private final Queue<StreamConnection> confirmationQueue = new ConcurrentLinkedQueue<>();
     private final Queue<StreamConnection> otherQueue = new ConcurrentLinkedQueue<>();
     private final Set<StreamConnection> encodingQueue = new LinkedHashSet<>();
+    private final BinaryWriter buffer = new BinaryWriter();
     private int encodingCount;
 
     WriteScheduler(EventLoop loop) {
@@ -26,6 +28,12 @@ final class WriteScheduler extends EventLoopWork {
     void scheduleWrite(StreamConnection connection, boolean isConfirmation) {
         (isConfirmation ? confirmationQueue : otherQueue).add(connection);
         scheduleSlice();
+    }
+
+    /** Returns an empty buffer for encoding on the event loop. The next call overwrites its content. */
+    BinaryWriter takeBuffer() {
+        buffer.clear();
+        return buffer;
     }
 
     /** Returns whether {@code connection} may use a worker now. Otherwise it is scheduled again when it may. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
@@ -77,10 +78,11 @@ class SessionTest {
         simulation.publishCheckpoint();
 
         assertThat(cluster.countPageReads("notices")).as("reads of three pages").isEqualTo(3);
-        Bytes encoded = Iterables.getLast(clients.get(0).receivedWrites).get(1).encode(Encoding.NDJSON);
+        Bytes encoded =
+                Iterables.getLast(clients.get(0).receivedWrites).get(1).encode(Encoding.NDJSON, new BinaryWriter());
         assertThat(clients).allSatisfy(syncClient -> {
             assertThat(syncClient.client.getRows()).hasSize(10);
-            assertThat(Iterables.getLast(syncClient.receivedWrites).get(1).encode(Encoding.NDJSON))
+            assertThat(Iterables.getLast(syncClient.receivedWrites).get(1).encode(Encoding.NDJSON, new BinaryWriter()))
                     .isSameAs(encoded);
         });
     }

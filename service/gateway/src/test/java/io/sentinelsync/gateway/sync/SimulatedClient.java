@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.model.ModelSyncClient;
@@ -113,7 +114,8 @@ final class SimulatedClient {
             if (connection != this || isPaused || unreadLines.isEmpty()) {
                 return;
             }
-            if (client.receiveLine(Json.decode(unreadLines.remove().encode(Encoding.NDJSON), JsonNode.class))) {
+            if (client.receiveLine(
+                    Json.decode(unreadLines.remove().encode(Encoding.NDJSON, new BinaryWriter()), JsonNode.class))) {
                 assertThat(client.getRows())
                         .as("rows of %s at checkpointId=%d (I6)", userId, client.getCheckpointId())
                         .isEqualTo(simulation.source.computeExpectedRows(userId, client.getCheckpointId()));

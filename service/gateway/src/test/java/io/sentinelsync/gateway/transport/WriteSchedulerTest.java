@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
@@ -123,7 +124,7 @@ class WriteSchedulerTest {
         void writeResponseStart() {}
 
         @Override
-        List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk) {
+        List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
             return List.of();
         }
 
