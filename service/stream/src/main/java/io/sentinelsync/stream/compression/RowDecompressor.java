@@ -67,13 +67,13 @@ public final class RowDecompressor {
             return row;
         }
         if (header.dictionaryId() == RowHeader.NO_DICTIONARY) {
-            return RowCodec.decompressRow(row, null);
+            return DecompressionContext.decompressRow(row, null);
         }
         ZstdDictDecompress dictionary = findDictionary(header.dictionaryId(), metadata.getView());
         if (dictionary == null) {
             throw createMissingDictionaryError(header.dictionaryId());
         }
-        return RowCodec.decompressRow(row, dictionary);
+        return DecompressionContext.decompressRow(row, dictionary);
     }
 
     /**
