@@ -29,6 +29,7 @@ public final class ConnectionRegistry {
 
     private final Set<StreamConnection> streams = ConcurrentHashMap.newKeySet();
     private final Map<EventLoop, WriteScheduler> writeSchedulers = new ConcurrentHashMap<>();
+    private final Map<EventLoop, KeepaliveTimer> keepaliveTimers = new ConcurrentHashMap<>();
     private final EvictableSockets idleSockets = new EvictableSockets();
     private final AtomicInteger socketCount = new AtomicInteger();
     private final int maxConnections;
@@ -190,6 +191,10 @@ public final class ConnectionRegistry {
 
     void removeStream(StreamConnection stream) {
         streams.remove(stream);
+    }
+
+    KeepaliveTimer getKeepaliveTimer(EventLoop loop) {
+        return keepaliveTimers.computeIfAbsent(loop, unused -> new KeepaliveTimer(loop, System::nanoTime));
     }
 
     WriteScheduler getWriteScheduler(EventLoop loop) {

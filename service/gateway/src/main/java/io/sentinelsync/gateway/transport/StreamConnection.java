@@ -43,9 +43,6 @@ abstract class StreamConnection implements SessionOutput {
     /** Until the token has this long left, any line serves as a keepalive. */
     private static final int EXPIRY_NOTICE_SECONDS = 60;
 
-    /** Keepalives that are due in the same slot share one wake-up of the event loop. */
-    private static final long TIMER_SLOT_MILLIS = 100;
-
     private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
     private static final long MAX_START_DELAY_MILLIS = 10_000;
 
@@ -70,6 +67,7 @@ abstract class StreamConnection implements SessionOutput {
     final Channel channel;
     private final TransportContext context;
     private final WriteScheduler writeScheduler;
+    private final KeepaliveTimer.Entry keepalive;
     private final String userId;
     private final long expiresAtMillis;
     private final AtomicInteger unsentBytes = new AtomicInteger();
@@ -81,8 +79,7 @@ abstract class StreamConnection implements SessionOutput {
 
     private @Nullable Session session;
     private volatile String ruleSet = "";
-    /** Starts the response or, after that, sends the next keepalive. */
-    private @Nullable Future<?> timer;
+    private @Nullable Future<?> startTimer;
 
     private boolean isStarted;
     private boolean isEncoding;
@@ -92,6 +89,7 @@ abstract class StreamConnection implements SessionOutput {
         this.channel = channel;
         this.context = context;
         this.writeScheduler = context.connections().getWriteScheduler(channel.eventLoop());
+        this.keepalive = context.connections().getKeepaliveTimer(channel.eventLoop()).new Entry(this::sendKeepalive);
         this.userId = user.userId();
         this.expiresAtMillis = user.expiresAtMillis();
     }
@@ -119,7 +117,7 @@ abstract class StreamConnection implements SessionOutput {
         session = opened;
         channel.closeFuture().addListener(ignored -> {
             context.connections().removeStream(this);
-            cancelTimer();
+            cancelTimers();
             Futures.logFailure(opened.close()
                     .thenAccept(last -> context.userHistory().recordConnection(userId, last, closeCause)));
         });
@@ -134,7 +132,7 @@ abstract class StreamConnection implements SessionOutput {
     public final void scheduleResponseStart() {
         channel.eventLoop().execute(() -> {
             if (!isStarted && channel.isActive()) {
-                timer = channel.eventLoop().schedule(this::ensureStarted, MAX_START_DELAY_MILLIS, MILLISECONDS);
+                startTimer = channel.eventLoop().schedule(this::ensureStarted, MAX_START_DELAY_MILLIS, MILLISECONDS);
             }
         });
     }
@@ -188,7 +186,7 @@ abstract class StreamConnection implements SessionOutput {
         context.recordFailure(userId, failure);
         closeCause = failure.getCode() + ": " + failure.getMessage();
         channel.eventLoop().execute(() -> {
-            cancelTimer();
+            cancelTimers();
             writeFailure(failure, isStarted).addListener(ChannelFutureListener.CLOSE);
             scheduleClose();
         });
@@ -291,7 +289,7 @@ abstract class StreamConnection implements SessionOutput {
     private void ensureStarted() {
         if (!isStarted && channel.isActive()) {
             isStarted = true;
-            cancelTimer();
+            cancelTimers();
             writeResponseStart();
             scheduleKeepalive(0);
         }
@@ -300,19 +298,16 @@ abstract class StreamConnection implements SessionOutput {
     /** The interval is random, so that clients which connected together spread out. It is below the SDKs' 30 s refresh margin. */
     private void scheduleKeepalive(long silentMillis) {
         long intervalMillis = ThreadLocalRandom.current().nextLong(MIN_KEEPALIVE_MILLIS, MAX_KEEPALIVE_MILLIS);
-        long expiryNanos = MILLISECONDS.toNanos(expiresAtMillis - System.currentTimeMillis());
-        long delayNanos = PeriodicTasks.alignDelay(
-                System.nanoTime(),
-                MILLISECONDS.toNanos(intervalMillis - silentMillis),
-                MILLISECONDS.toNanos(TIMER_SLOT_MILLIS));
-        timer = channel.eventLoop().schedule(this::sendKeepalive, Math.min(delayNanos, expiryNanos), NANOSECONDS);
+        keepalive.schedule(MILLISECONDS.toNanos(
+                Math.min(intervalMillis - silentMillis, expiresAtMillis - System.currentTimeMillis())));
     }
 
     private void sendKeepalive() {
         int remainingSeconds =
                 Ints.saturatedCast(Math.max(0, MILLISECONDS.toSeconds(expiresAtMillis - System.currentTimeMillis())));
         long silentMillis = NANOSECONDS.toMillis(System.nanoTime() - progressAtNanos);
-        if (remainingSeconds > EXPIRY_NOTICE_SECONDS && silentMillis < MIN_KEEPALIVE_MILLIS - TIMER_SLOT_MILLIS) {
+        if (remainingSeconds > EXPIRY_NOTICE_SECONDS
+                && silentMillis < MIN_KEEPALIVE_MILLIS - NANOSECONDS.toMillis(KeepaliveTimer.TICK_NANOS)) {
             scheduleKeepalive(silentMillis);
             return;
         }
@@ -320,6 +315,7 @@ abstract class StreamConnection implements SessionOutput {
         if (remainingSeconds > 0) {
             scheduleKeepalive(0);
         } else {
+            keepalive.cancel();
             isExpired = true;
             closeCause = "The token expired.";
             Futures.logFailure(requireNonNull(session).close());
@@ -327,9 +323,11 @@ abstract class StreamConnection implements SessionOutput {
         }
     }
 
-    private void cancelTimer() {
-        if (timer != null) {
-            timer.cancel(false);
+    private void cancelTimers() {
+        keepalive.cancel();
+        if (startTimer != null) {
+            startTimer.cancel(false);
+            startTimer = null;
         }
     }
 
