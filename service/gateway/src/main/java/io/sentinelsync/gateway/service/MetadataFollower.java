@@ -91,6 +91,7 @@ final class MetadataFollower {
                     .updateRouting(metadata);
         }
         for (String name : deletedNames) {
+            connections.getLoopAffinity().removeRuleSet(name);
             Futures.logFailure(requireNonNull(actors.remove(name))
                     .close(GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name))));
         }
@@ -123,6 +124,7 @@ final class MetadataFollower {
 
     private RuleSetActor startActor(RuleSetRecord ruleSet, MetadataView metadata) {
         EventLoop loop = threads.eventLoops.next();
+        connections.getLoopAffinity().addRuleSet(ruleSet.name(), loop);
         return RuleSetActor.start(
                 ruleSet,
                 metadata,

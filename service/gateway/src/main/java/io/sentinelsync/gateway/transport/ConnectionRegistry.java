@@ -30,6 +30,7 @@ public final class ConnectionRegistry {
     private final Set<StreamConnection> streams = ConcurrentHashMap.newKeySet();
     private final Map<EventLoop, WriteScheduler> writeSchedulers = new ConcurrentHashMap<>();
     private final Map<EventLoop, KeepaliveTimer> keepaliveTimers = new ConcurrentHashMap<>();
+    private final LoopAffinity loopAffinity = new LoopAffinity(streams::size);
     private final EvictableSockets idleSockets = new EvictableSockets();
     private final AtomicInteger socketCount = new AtomicInteger();
     private final int maxConnections;
@@ -61,6 +62,10 @@ public final class ConnectionRegistry {
         // The difference between the two limits is for checkpoint requests and probes.
         maxSocketCount = Math.min(availableDescriptors, 2L * maxConnections + RESERVED_DESCRIPTORS);
         maxStreamCount = Math.min(maxConnections, maxSocketCount - maxSocketCount / 50);
+    }
+
+    public LoopAffinity getLoopAffinity() {
+        return loopAffinity;
     }
 
     public int getStreamCount() {

@@ -25,9 +25,11 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.protocol.RequestParser;
+import io.sentinelsync.gateway.protocol.StreamRequest;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the HTTP requests of one socket, one at a time. */
@@ -40,7 +42,9 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     private final Channel channel;
     private final TransportContext context;
     private final UploadLimiter uploadLimiter;
-    private final RequestQueues queues;
+
+    /** Supplies the queues of the channel's event loop, which {@link LoopAffinity} can change. */
+    private final Supplier<RequestQueues> queues;
     /** Ends the wait for a request. Null while a request is being served. */
     private @Nullable Runnable requestWaitCanceller;
     /** The headers of the request whose body is being received. */
@@ -53,7 +57,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     private long requestBytes;
 
     private HttpRequestHandler(
-            Channel channel, TransportContext context, UploadLimiter uploadLimiter, RequestQueues queues) {
+            Channel channel, TransportContext context, UploadLimiter uploadLimiter, Supplier<RequestQueues> queues) {
         this.queues = queues;
         this.channel = channel;
         this.context = context;
@@ -61,7 +65,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     }
 
     static void addHttpHandlers(
-            Channel channel, TransportContext context, UploadLimiter uploadLimiter, RequestQueues queues) {
+            Channel channel, TransportContext context, UploadLimiter uploadLimiter, Supplier<RequestQueues> queues) {
         var handler = new HttpRequestHandler(channel, context, uploadLimiter, queues);
         channel.pipeline()
                 .addLast(
@@ -149,7 +153,12 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
                 runIfAuthenticated(request, false, caller -> openStream(request, caller, body));
             case "GET " + RequestPath.SYNC_STREAM ->
                 RSocketHandler.upgradeChannel(
-                        channel, request, path.ruleSet(), context, uploadLimiter, queues.connects());
+                        channel,
+                        request,
+                        path.ruleSet(),
+                        context,
+                        uploadLimiter,
+                        queues.get().connects());
             case "GET " + RequestPath.WRITE_CHECKPOINT ->
                 runIfAuthenticated(
                         request,
@@ -187,9 +196,19 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
 
     private void openStream(HttpRequest request, Caller caller, byte[] body) {
         continueOnLoop(
-                request, context.parseStreamRequest(caller, body.length, () -> parseBody(request, body)), parsed -> {
-                    new HttpStreamConnection(channel, context, caller.user(), request).openSession(caller, parsed);
-                });
+                request,
+                context.parseStreamRequest(caller, body.length, () -> parseBody(request, body)),
+                parsed -> context.connections()
+                        .getLoopAffinity()
+                        .moveChannel(channel, caller.actor().getName(), () -> openSession(request, caller, parsed)));
+    }
+
+    private void openSession(HttpRequest request, Caller caller, StreamRequest parsed) {
+        try {
+            new HttpStreamConnection(channel, context, caller.user(), request).openSession(caller, parsed);
+        } catch (RuntimeException e) {
+            sendError(request, ServiceException.from(e));
+        }
     }
 
     private static JsonNode parseBody(HttpRequest request, byte[] body) {
@@ -205,7 +224,9 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     }
 
     private void runIfAuthenticated(HttpRequest request, boolean isCheckpointRequest, Consumer<Caller> action) {
-        RequestQueue queue = isCheckpointRequest ? queues.checkpointRequests() : queues.connects();
+        RequestQueue queue = isCheckpointRequest
+                ? queues.get().checkpointRequests()
+                : queues.get().connects();
         CompletableFuture<Caller> authentication = uploadCaller != null
                 ? uploadCaller
                 : queue.awaitStart(requestBytes)

@@ -50,7 +50,7 @@ public final class SocketInitializer {
                 channel,
                 context,
                 new UploadLimiter(channel, context),
-                requestQueues.computeIfAbsent(channel.eventLoop(), RequestQueues::new));
+                () -> requestQueues.computeIfAbsent(channel.eventLoop(), RequestQueues::new));
         channel.pipeline().addLast(new CloseOnException());
     }
 
