@@ -156,10 +156,13 @@ final class BucketSelection {
             }
         }
         List<String> removedBuckets = isResolutionAnnounced ? List.of() : listRemovedBuckets();
-        announcedCursors = cursors;
-        announcedStreamId = streamId;
-        isResolutionAnnounced = true;
-        reportedPositions = Map.of();
+        // Storing even an unchanged reference in an old object makes the collector rescan that object's card.
+        if (isFull || !isResolutionAnnounced) {
+            announcedCursors = cursors;
+            announcedStreamId = streamId;
+            isResolutionAnnounced = true;
+            reportedPositions = Map.of();
+        }
         if (!isFull && !isRequired && updatedBuckets.isEmpty() && removedBuckets.isEmpty()) {
             return null;
         }

@@ -291,12 +291,12 @@ public final class Session {
         transfer = null;
         switch (current.advanceState()) {
             case COMPLETED -> {
-                state = SessionState.CURRENT;
+                markCurrent();
                 hasIncompleteCheckpoint = false;
                 completedCheckpointId = current.getCheckpointId();
                 completedAtNanos = actor.getEnvironment().nanoClock().getAsLong();
             }
-            case UNCHANGED -> state = SessionState.CURRENT;
+            case UNCHANGED -> markCurrent();
             case NEEDS_BUCKETS -> state = SessionState.LOADING_BUCKETS;
             case NEEDS_LATER_CHECKPOINT -> {
                 state = SessionState.WAITING_FOR_CHECKPOINT;
@@ -315,6 +315,13 @@ public final class Session {
             actor.getScheduler().scheduleSession(this);
         } else if (requiredCheckpointId > current.getCheckpointId()) {
             currentView.awaitCheckpoint(this);
+        }
+    }
+
+    /** Avoids a store of the same reference, which would cost the collector a card scan for each checkpoint. */
+    private void markCurrent() {
+        if (state != SessionState.CURRENT) {
+            state = SessionState.CURRENT;
         }
     }
 
