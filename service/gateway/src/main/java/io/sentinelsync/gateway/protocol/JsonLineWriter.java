@@ -7,8 +7,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Writes one NDJSON line. Row data is escaped as bytes, without decoding it. Jackson's generator examines one byte at a
- * time and takes several times as long; see journal/gateway-checkpoint-cost.md.
+ * Writes one NDJSON line. Row data is escaped as bytes, without decoding it. Jackson's generator is slower,
+ * and needs a buffer of its own; see journal/gateway-checkpoint-cost.md.
  */
 final class JsonLineWriter implements DocumentWriter {
     private static final VarHandle LONG_VIEW =

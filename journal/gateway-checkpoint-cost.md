@@ -1,0 +1,1 @@
+# The CPU cost of one checkpoint on a gateway
