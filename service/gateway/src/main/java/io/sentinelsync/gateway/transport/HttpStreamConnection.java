@@ -1,8 +1,5 @@
 package io.sentinelsync.gateway.transport;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -23,16 +20,17 @@ import io.sentinelsync.gateway.protocol.Compression;
 import io.sentinelsync.gateway.protocol.ContentNegotiation;
 import io.sentinelsync.gateway.protocol.Encoding;
 import io.sentinelsync.gateway.protocol.SyncLine;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A sync stream as one HTTP response, after which the connection closes. */
 final class HttpStreamConnection extends StreamConnection {
-    private static final int CRLF = ('\r' << 8) | '\n';
-    private static final int MAX_CHUNK_OVERHEAD = 12;
+    private static final Bytes CRLF = Bytes.fromUtf8("\r\n");
 
     private final Encoding encoding;
     private final Compression compression;
     private final BodyEncoder bodyEncoder;
+    private final SocketWriter writer;
     /** False for HTTP/1.0, which some reverse proxies use by default. */
     private final boolean isChunked;
 
@@ -43,6 +41,7 @@ final class HttpStreamConnection extends StreamConnection {
         compression = ContentNegotiation.selectCompression(
                 String.join(",", request.headers().getAll(HttpHeaderNames.ACCEPT_ENCODING)));
         bodyEncoder = compression.createEncoder(encoding);
+        writer = new SocketWriter(channel);
         isChunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
     }
 
@@ -62,7 +61,7 @@ final class HttpStreamConnection extends StreamConnection {
             response.headers().set(HttpHeaderNames.CONTENT_ENCODING, compression.getToken());
         }
         HttpUtil.setTransferEncodingChunked(response, isChunked);
-        Futures.ignoreResult(channel.writeAndFlush(response));
+        Futures.ignoreResult(writer.writeMessage(response));
         // The codec's buffers would be most of an idle connection's memory.
         HttpRequestHandler.removeHttpHandlers(channel.pipeline());
     }
@@ -74,15 +73,16 @@ final class HttpStreamConnection extends StreamConnection {
 
     @Override
     ChannelFuture writeEncoded(List<Bytes> parts, int byteCount) {
-        ByteBuf chunk = channel.alloc().ioBuffer(byteCount + MAX_CHUNK_OVERHEAD);
-        if (isChunked) {
-            chunk.writeCharSequence(Integer.toHexString(byteCount), US_ASCII);
-            chunk.writeShort(CRLF);
+        if (!isChunked) {
+            return writer.writeBytes(parts, byteCount);
         }
-        for (Bytes part : parts) {
-            chunk.writeBytes(part.array(), part.offset(), part.length());
-        }
-        return channel.writeAndFlush(isChunked ? chunk.writeShort(CRLF) : chunk);
+        Bytes size = Bytes.fromUtf8(Integer.toHexString(byteCount));
+        List<Bytes> chunk = new ArrayList<>(parts.size() + 3);
+        chunk.add(size);
+        chunk.add(CRLF);
+        chunk.addAll(parts);
+        chunk.add(CRLF);
+        return writer.writeBytes(chunk, size.length() + byteCount + 2 * CRLF.length());
     }
 
     @Override
@@ -102,6 +102,6 @@ final class HttpStreamConnection extends StreamConnection {
         }
         FullHttpResponse response = HttpResponses.createError(failure);
         HttpUtil.setKeepAlive(response, false);
-        return channel.writeAndFlush(response);
+        return writer.writeMessage(response);
     }
 }
