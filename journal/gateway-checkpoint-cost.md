@@ -43,13 +43,25 @@ Each comparison is one run unless it lists several.
 | Keepalive deadlines in one array | 67.4 to 68.0 µs, so no gain on the loops. G1's refinement thread fell from 0.013 to 0.010 cores, which is 0.1 at the peak | Kept |
 | Move a stream's socket to its rule set's loop | 68.5 to 59.8 µs, and 59.3 to 51.2. Wake-ups fell from 470 to 320 a second | Kept |
 | Store no unchanged reference in a session | Refinement fell from 0.010 to 0.006 cores, and from 0.008 to 0.006 | Kept |
+| Send a small chunk straight to the socket | 54.5 to 53.2 µs, 49.9 to 46.4, and 51.8 to 48.9 | Kept |
 | Encode twelve clients' lines, and then flush all twelve | 57.0 to 57.4 µs, and 46.0 to 43.8 | Not kept: no consistent gain |
 | Align the gateway's tick with the feeds' timers | 57.0 to 56.3 µs, and 46.0 to 43.9 | Not kept: a fixed rate would also replay missed ticks after a pause |
 | Run all rule sets on one loop | 59.8 to 57.5 µs, and 48.6 to 47.2 | Not kept: rule sets would no longer resolve reconnecting clients in parallel |
 | One loop by default | 57.6 to 46.6 µs | Not kept: handshakes and tokens of a mass reconnection would have one thread |
 
+All kept steps together, in three runs that rotated the builds among the gateways:
+
+| | Before | After |
+|---|---|---|
+| µs for each checkpoint | 67.4; 58.6; 64.0 | 53.2; 46.4; 48.9 |
+| Cores of G1's refinement in one gateway | 0.012 in each | 0.004; under 0.005; 0.005 |
+| Mean wait of a confirmation for its write, ms | 0.23; 0.21; 0.21 | 0.20; 0.15; 0.17 |
+
+Scaled to the peak, that is about 1.15 cores on the loops and 0.25 in refinement, **which misses the aim of 2**. The two of these runs that reached their verdict had no violation. In one of them, the
+client's legs of one confirmation took 152 ms, and the cause was not examined.
+
 Netty's maintainers advise against moving a channel between loops, because callbacks on the old loop can still run. The gateway therefore moves a socket only between its
-request and its session, when it has no timer. WebSocket streams have timers by then, so they do not move.
+request and its session, when it has no timer. WebSocket streams have timers by then, so they do not move, and they and TLS streams always write through the pipeline.
 
 ## Other row formats
 
