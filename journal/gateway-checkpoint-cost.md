@@ -60,6 +60,12 @@ All kept steps together, in three runs that rotated the builds among the gateway
 Scaled to the peak, that is about 1.15 cores on the loops and 0.25 in refinement, **which misses the aim of 2**. The two of these runs that reached their verdict had no violation. In one of them, the
 client's legs of one confirmation took 152 ms, and the cause was not examined.
 
+The runs of single steps mostly ended before the benchmark's verdict, so they show only CPU time.
+
+With one rule set, the moved sockets all share one loop, which could slow a large fan-out. One run of each build sent a row to all 44,000 clients about every 3 s. Propagation took
+365 / 1,450 ms (p50 / p99) before and 358 / 1,303 after, and a checkpoint 26 µs and 23. Both runs had no violation, and both failed the confirmation limit of 100 ms, with 1,188 and 778 ms. The traces attribute over 90% of that
+excess to the source, and the generator's loops stalled for over 500 ms, so the machines may hide a difference.
+
 Netty's maintainers advise against moving a channel between loops, because callbacks on the old loop can still run. The gateway therefore moves a socket only between its
 request and its session, when it has no timer. WebSocket streams have timers by then, so they do not move, and they and TLS streams always write through the pipeline.
 

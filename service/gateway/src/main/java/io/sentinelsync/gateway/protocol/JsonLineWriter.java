@@ -111,7 +111,7 @@ final class JsonLineWriter implements DocumentWriter {
             long differences = ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
                     | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE)
                     | (word - ' ' * EACH_BYTE);
-            long matches = differences & ~word & (0x80 * EACH_BYTE);
+            long matches = differences & ~word & (EACH_BYTE << 7);
             if (matches != 0) {
                 return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
             }
