@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -38,7 +39,7 @@ public final class RequestHandlers implements AutoCloseable {
     /** Longer than the client waits for an answer. */
     private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(3);
 
-    private record Pool(ExecutorService executor, Semaphore permits, Timer timer) {}
+    private record Pool(Executor executor, Semaphore permits, Timer timer) {}
 
     private final Function<StreamId, Optional<StreamReplica>> replicas;
     private final MeterRegistry meters;
@@ -137,7 +138,9 @@ public final class RequestHandlers implements AutoCloseable {
                 Executors.newFixedThreadPool(THREAD_COUNT, DaemonThreads.createFactory("storage-" + kind + "-%d"));
         executors.add(executor);
         return new Pool(
-                executor, new Semaphore(MAX_PENDING_REQUESTS), meters.timer("sentinelsync.storage.read", "kind", kind));
+                new NewestFirstExecutor(executor, MAX_QUEUE_TIME, System::nanoTime),
+                new Semaphore(MAX_PENDING_REQUESTS),
+                meters.timer("sentinelsync.storage.read", "kind", kind));
     }
 
     private static ServiceException createOverloadError() {
