@@ -46,6 +46,7 @@ final class ModelWorker implements ScanWorker.ChunkSource {
     long filteredReadCount;
     long sentDocumentCount;
     boolean isCutOffFromSource;
+    boolean timesOutFilteredReads;
     /** The last revision of any stream's rules in this node's metadata. */
     int lastKnownRevision = Integer.MAX_VALUE;
 
@@ -113,6 +114,9 @@ final class ModelWorker implements ScanWorker.ChunkSource {
         return reader.callSource(() -> {
                     if (isCutOffFromSource) {
                         throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The node cannot reach the source.");
+                    }
+                    if (allowsFilter && timesOutFilteredReads) {
+                        throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The filtered read timed out.");
                     }
                     return introduceDefect(
                             streams, range, chunkTransform.apply(simulation.source.readChunk(range, maxDocumentCount)));

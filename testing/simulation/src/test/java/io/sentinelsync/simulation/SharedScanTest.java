@@ -13,6 +13,7 @@ import io.sentinelsync.replicator.scan.WorkerLimits;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.SourceError;
 import java.time.Duration;
 import java.util.List;
@@ -74,6 +75,37 @@ class SharedScanTest extends ScenarioTestBase {
         assertThat(simulation.workers).allMatch(worker -> !worker.reads.isEmpty() && worker.filteredReadCount == 0);
         simulation.awaitConvergence();
         assertThat(simulation.workers).allMatch(worker -> worker.filteredReadCount > 0);
+    }
+
+    @Test
+    void sendsNoFilterForStreamThatReadsAloneWhileAnotherScans() {
+        IntStream.range(0, DOCUMENT_COUNT).forEach(id -> source.putDocument("parts", id, FIRST_OWNER, false));
+        simulation.awaitConvergence();
+        loop.runFor(Duration.ofSeconds(30));
+        simulation.chunkDelay = Duration.ofMillis(500);
+        for (String collection : List.of(ORDERS, "parts")) {
+            simulation.addStream(FIRST_OWNER, CollectionFilter.of(List.of(collection), List.of()));
+        }
+        loop.runFor(Duration.ofSeconds(4));
+        resetCounters();
+
+        loop.runFor(Duration.ofSeconds(3));
+
+        assertThat(simulation.workers).allMatch(worker -> !worker.reads.isEmpty() && worker.filteredReadCount == 0);
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void continuesWithoutFilterAfterFilteredReadTimesOut() {
+        simulation.chunkDelay = Duration.ofMillis(500);
+        simulation.workers.forEach(worker -> worker.timesOutFilteredReads = true);
+        addStreams(1);
+
+        simulation.awaitConvergence();
+
+        assertThat(simulation.workers)
+                .allMatch(worker -> worker.filteredReadCount > 0
+                        && worker.filteredReadCount <= simulation.workerLimits.readCount());
     }
 
     @Test

@@ -57,10 +57,7 @@ public final class ScanWorker {
 
     private static final long MAX_HOLD_NANOS = SECONDS.toNanos(60);
 
-    /**
-     * A filtered read can examine a whole range to find a few documents, which streams that start moments later would all
-     * examine again. So reads carry no filter for this long after a stream's first request.
-     */
+    /** Reads carry no filter for this long after a stream's first request, because other streams are likely to join. */
     private static final long FILTER_DELAY_NANOS = SECONDS.toNanos(3);
 
     /** The source and the streams' rules. No call blocks. */
@@ -100,6 +97,10 @@ public final class ScanWorker {
 
     @GuardedBy("this")
     private long newStreamNanos;
+
+    /** Whether a read has failed since the worker was last idle. */
+    @GuardedBy("this")
+    private boolean hasFailedRead;
 
     /** {@code firstReadId} must be random, so that no read has the ID of one from before a restart. */
     public ScanWorker(ChunkSource source, ScanEnvironment environment, WorkerLimits limits, long firstReadId) {
@@ -222,15 +223,23 @@ public final class ScanWorker {
                 Math.max(1, environment.listWorkers().size()),
                 nowNanos);
         long readId = ++lastReadId;
-        // The source does not report what a filter skips, so a rate limit could not count it.
+        List<StreamId> streams = members.stream().map(member -> member.streamId).toList();
         Futures.onCompletion(
-                source.readChunk(
-                        members.stream().map(member -> member.streamId).toList(),
-                        read.range(),
-                        permit.documentCount(),
-                        limits.clusterBytesPerSecond() == 0 && nowNanos - newStreamNanos >= FILTER_DELAY_NANOS),
+                source.readChunk(streams, read.range(), permit.documentCount(), allowsFilter(streams, nowNanos)),
                 (chunk, failure) -> evaluateChunk(read, readId, permit, failure == null ? chunk : null, failure),
                 environment.getExecutor());
+    }
+
+    /**
+     * A filtered read can examine a whole range of many gigabytes. Another scanning stream would examine it again, a rate limit
+     * could not count it, and a read that exceeds its timeout would make no progress.
+     */
+    @GuardedBy("this")
+    private boolean allowsFilter(List<StreamId> streams, long nowNanos) {
+        return streams.containsAll(lastRequestNanos.keySet())
+                && nowNanos - newStreamNanos >= FILTER_DELAY_NANOS
+                && limits.clusterBytesPerSecond() == 0
+                && !hasFailedRead;
     }
 
     /** Evaluates the members' rules in parallel. One stream's failure does not affect the others. */
@@ -278,6 +287,7 @@ public final class ScanWorker {
         int documentCount = chunk == null ? 0 : chunk.documents().size();
         throttle.recordSize(permit, documentCount, chunk == null ? 0 : chunk.countBytes(), rowBytes, replyNanos);
         throttle.finishRead();
+        hasFailedRead |= chunk == null;
         advanceChannel(read.range().channel());
     }
 
@@ -299,6 +309,7 @@ public final class ScanWorker {
         channels.values().removeIf(Map::isEmpty);
         if (channels.isEmpty()) {
             lastRequestNanos.clear();
+            hasFailedRead = false;
         }
         plannedReads.clear();
         startReads();
