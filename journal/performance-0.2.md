@@ -145,7 +145,7 @@ A re-snapshot reads at the source's limit except for a few seconds at its start 
 | 2 million | 0.7 GB | 12.8 µs | 7.0 µs | 1.6 GB, with the cache not full |
 | 20 million | 7.2 GB | 9.8 µs | 7.4 µs | 2.5 GB |
 
-[Sizing](../docs/sizing.md#snapshot-times) extrapolates to 2 TB. In `workloads/huge-buckets.yaml`, a bucket of 5 million rows downloads in 22 to
+[Sizing](../docs/sizing.md#snapshot-and-repair-times) extrapolates to 2 TB. In `workloads/huge-buckets.yaml`, a bucket of 5 million rows downloads in 22 to
 31 s in bounded memory, but other tablets are not shown to be unaffected: a global bucket raised their p99 from 36 to 87 ms.
 
 ## Churn
