@@ -1,6 +1,7 @@
 # Independent check of release 0.4.0
 
 A reviewer who wrote none of the code checked 850efaf4, before this release's work on speed. The reviewer is a language model, so every verdict here is model-labelled.
+[The last section](#repetition-after-the-work-on-speed) repeats the check on the code of 163c8df2, and has two findings that are not fixed.
 
 ## Promises
 
@@ -86,3 +87,67 @@ Two more observations were isolated and fixed after the check, so the runs above
 The peak load, wrong clocks, old or torn disks of single members, full disks, a power loss of the service alone while the source keeps writing, RSocket and BSON clients, the alerts' procedures and the rotation of certificates.
 The verification of sentinel events, the rescan after a repeated insert and the typed admin client were read, and no run had a re-snapshot without a cause. But no run had read-time images, `$out` or a live mirror.
 The diffs were not compared with the source of the driver, Ratis or RocksDB, and of the rewritten ingest only the reader and the router were read.
+
+## Repetition after the work on speed
+
+A second reviewer, also a language model that wrote none of the code, checked 8f05d51e, whose code is that of 163c8df2. Its verdicts are model-labelled too.
+It found no wrong, early or lost answer. It found one re-snapshot that the manual did not predict, and a partial partition that still stops confirmations.
+
+### Separate machines
+
+The two clusters above ran for 14 minutes with new seeds. Two service nodes lost power for about 60 s, and later the two readers for about 70 s. The five partitions followed, for 25 to 57 s each,
+during random kills, restarts and pauses. The partition with a node between two groups was then repeated for 122 s with no other fault. Finally, every machine of the service and the source lost power.
+
+| Source | Kills, restarts and pauses: service; source | Users' writes | Answers | Checkpoints | Re-snapshots | Longest wait in the partial partition of 122 s |
+|---|---|---|---|---|---|---|
+| MongoDB | 17; 12 | 81,650 | 32,146 | 162,000 | 0 | 120 s |
+| The simulator | 29; 11 | 103,868 | 47,186 | 239,645 | 1 for each stream | 121 s |
+
+Every answer was followed by its checkpoint. `verify` found no difference in about 20,200 documents of each stream, and no service node logged an error. **The checker failed both records**, and neither run was repeated.
+
+| The checker's report | Cause |
+|---|---|
+| A re-snapshot without a cause, on the simulator | Finding 6 |
+| The load did not end within 60 s, on both | The load's writers had no socket timeout. After the last power loss, two on MongoDB and five on the simulator waited on dead connections to the source. The records show no pending checkpoint request |
+| 264 checkpoints that are no prefix of the writes, on MongoDB | The two waiting writes had been committed, but the load records a write only at its acknowledgement. Each of the two users' rows in the source differed from the record by one write. With those two writes added, the checker accepts every checkpoint |
+| The source's final state is not that of the last write: two users on MongoDB, three on the simulator | The same two writes on MongoDB. On the simulator, the waiting writes were acknowledged 15 s after the final comparison. Each client's rows equalled the source's |
+
+6. **A node that restarts without a metadata quorum starts no reader.** In the partition into three groups, the random faults restarted all three nodes that held a spool. They could reach the source, but each waited in its
+   start for the metadata. No cursor was open for about 45 s, the retention was 30 s, and both streams re-snapshotted with `RESUME_TOKEN_EXPIRED`. Clients saw consistent data throughout.
+   The manual said that a reader needs only the source, and now states the condition. A fix must start the spool from the node's stored copy of the metadata. It is not built.
+7. **Finding 4 is only partly fixed.** In the partition of 122 s, confirmations fell from 112 to 4.4 a second on MongoDB and from 139 to 3.1 on the simulator. Of 60 clients, 30 and 46 waited for more than a minute.
+   The gateways that had lost a stream's leader sent their clients away after 7 s, as intended. But in both clusters that leader could not reach the metadata's leader, and its stream stalled until the partition ended,
+   with `BARRIER_TIMEOUT` and, on MongoDB, later `METADATA_UNAVAILABLE`. That matches the fence that cannot be lifted, which [Partial partitions](partial-partitions.md#costs) leaves open; the fence itself was not inspected.
+   The gateways on that leader's side logged no eviction. The clients chose nodes at random, without a load balancer. In the same partition of 37 s, among the random faults, the longest waits were 19 and 23 s.
+   A metadata follower that relays calls to its leader would probably remove the stall. It is not built.
+
+### One machine, on MongoDB
+
+| Run | Faults, with sentinel writes | Re-snapshots of each stream | Writes | Answers | Checkpoints | Violations |
+|---|---|---|---|---|---|---|
+| Upgrade from c0bc2ce during a migration, 150 s | 29, with 5 | 5 | 87,177 | 38,920 | 223,285 | 0 |
+| 65 changes in place, with leader faults during a change and an empty disk, 150 s | 26, with 7 | 7 | 66,028 | 28,788 | 135,243 | 0 |
+| 300 clients of one node, with slow readers, 75 s | None | None | 36,277 | 3,496 | 68,311 | 0 |
+
+The checker reported each of six corruptions of the upgrade's record. The third run aimed at the gateway's reused buffers, direct writes and moved sockets. Its clients used NDJSON and BSON, each plain and with gzip and Zstandard,
+and checked the HTTP chunks, the checksums, and the owner and content of 150,352 rows. Twelve of them stopped reading until the kernel's send queue was full, at up to 4 MiB. All read a global bucket whose
+fan-out was paced, and a lookup that changed before each request.
+
+The `$expr` filter, transcribed from `ChangeStreamCommands`, was compared with an unfiltered change stream on MongoDB 7.0 and 8.0. Both the whole cursor and the union of its four parts had exactly the 2,846 expected of 4,584 events.
+Each event was in one part, or in all four if it had no key, a null key or the sentinel's. The writes covered 52 keys of most BSON types, names with dots and non-ASCII letters, a collation, a clustered collection,
+transactions of up to 30 MB, `applyOps`, `$merge`, `$out`, capped conversions, renames within and between databases, and drops.
+
+### Reading
+
+The reviewer read the changes to the product since eae6df90, apart from those to metrics and the benchmark, and the heartbeats of 4efef7af. It found nothing that gives a wrong answer.
+The location cache holds only applied entries, so a truncated log cannot reach it. A Raft snapshot replaces it, and a pending change overrides it. A lookup's last page ends at the bucket's last operation even if that is an omitted removal.
+
+- `StreamStateMachineTest` is as strict as before. Each version still has its own value, and no assertion changed.
+- `InstallationIT` is weaker in one assertion: the node without clients must get one of 75 streams, where it was one of 25. That follows from its lower weight.
+  By calculation, that weight also lets `leastconn` pass the unchanged assertion that other nodes get some of the first 25. The new `ColdNodeWeightIT` bounds the node's share from both sides and
+  would fail with `leastconn`, so the two together are as strict. Neither was run with that change.
+
+### Not covered
+
+All that the first check left out, except BSON clients over HTTP. Also TLS and a load balancer in front of the gateways, an outage of five minutes, and lost or reordered packets.
+The split cursor's merging, the scan filter and the heartbeats were read, but no run was designed to exercise them. The slow readers' client was not tested against a deliberately broken gateway.
