@@ -197,7 +197,8 @@ public final class MongoServer implements AutoCloseable {
                 "--dbpath=" + directory,
                 "--replSet=" + REPLICA_SET,
                 "--oplogSize=1024",
-                "--wiredTigerCacheSizeGB=2"));
+                // With 2 GB, the server can refuse the largest transaction of the tests as too large for its cache.
+                "--wiredTigerCacheSizeGB=4"));
     }
 
     private void startProcess() throws IOException {
