@@ -1,0 +1,14 @@
+# The tests on two cores
+
+All 370 test classes of 163c8df ran once in 15 shards, each pinned to two virtual processors of one busy machine. Two cases failed.
+
+- `MongoDataIT`: MongoDB refused the transaction of 500,000 changes as too large for its cache of 2 GB. With 4 GB the class passed on two cores.
+- `BenchFaultIT.keepsInvariantsThroughMigrationMembershipChangesAndCrash` **still fails there.** It finds no violation, but counts fewer than the 60 full downloads that its cutovers must cause. The test is unchanged.
+
+| Build | Full downloads in each run |
+|---|---|
+| 0.3.0, beside the next row | 52; 57; at least 60; 51 |
+| 163c8df | 5; 27; 46; 29 |
+| Seven commits between them, twice each, on a fuller machine | 15 to 56 in nine runs, at least 60 in two, and an error in three |
+
+So 0.3.0 fails too, and 0.4.0 may be worse. The runs between them single out no commit. The likely cause is that nine starved JVMs finish the downloads after the 18 measured seconds, which was not confirmed.
