@@ -9,6 +9,6 @@ All 370 test classes of 163c8df ran once in 15 shards, each pinned to two virtua
 |---|---|
 | 0.3.0, beside the next row | 52; 57; at least 60; 51 |
 | 163c8df | 5; 27; 46; 29 |
-| Seven commits between them, twice each, on a fuller machine | 15 to 56 in nine runs, at least 60 in two, and an error in three |
+| Seven commits between them, twice each, on a fuller machine | 15 to 56 in nine runs, at least 60 in two, and none in three |
 
 So 0.3.0 fails too, and 0.4.0 may be worse. The runs between them single out no commit. The likely cause is that nine starved JVMs finish the downloads after the 18 measured seconds, which was not confirmed.
