@@ -55,3 +55,14 @@ MongoDB 8.0.23 with the same tuning executed only 10,000 writes/s, so it says no
 
 The eight threads are 70 to 80% busy and the machine 85%, so the 2 s that pass before a split take a minute to make up. No run lasted longer than 70 s, and none had a stall.
 Four parts on members of 8 cores are not measured.
+
+## All changes together
+
+Three alternated pairs ran `workloads/full-writes-streams.yaml` on a freshly started member, with `--cold-data 0 --hot-data 0.1 --warmup 45 --duration 25` and no violation.
+
+| Build | Writes/s, median | The readers' lag p99, s | Confirmation p99, s | The source's CPU for the service, µs per write | The source's cores |
+|---|---|---|---|---|---|
+| Four parts, the new filter and the read-ahead | 29,200 to 29,400 | 3.1; 1.8; 1.9 | 3.4; 1.9; 2.0 | 208; 187; 196 | 12.3; 12.3; 12.8 |
+| 86a9039, two parts as in 0.3.0 | 25,600 to 29,500 | 59; 38; 52 | 96; 63; 78 | 75; 98; 109 | 8.1; 10.5; 11.2 |
+
+The host withheld about 30% and 8% of the CPU time in the first and third run of 86a9039. [Performance](../docs/performance.md#mongodb) has later runs with a longer warm-up.
