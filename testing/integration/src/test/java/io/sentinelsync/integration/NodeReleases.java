@@ -18,7 +18,8 @@ public final class NodeReleases {
     public enum Release {
         VERSION_0_1("f8019b9", FeatureLevel.LEVEL_1),
         VERSION_0_2("36bac1b", FeatureLevel.LEVEL_2),
-        VERSION_0_3("c0bc2ce", FeatureLevel.LEVEL_3);
+        VERSION_0_3("c0bc2ce", FeatureLevel.LEVEL_3),
+        VERSION_0_4("7764389", FeatureLevel.LEVEL_4);
 
         private final String commit;
         private final int featureLevel;

@@ -24,6 +24,8 @@ public record FeatureLevel(@JsonValue int value) {
 
     public static final FeatureLevel LEVEL_4 = new FeatureLevel(4);
 
+    public static final FeatureLevel LEVEL_5 = new FeatureLevel(5);
+
     /** The highest level that this release supports. */
     public static final FeatureLevel LATEST = new FeatureLevel(Rpc.SUPPORTED_FEATURE_LEVEL);
 
