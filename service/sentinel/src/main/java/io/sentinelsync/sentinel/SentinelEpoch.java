@@ -19,8 +19,8 @@ import java.util.OptionalLong;
  * The metadata record of the current epoch. Its counters, with and without the sentinel's offset, lie in {@code
  * firstCounter..ceiling}, inclusive, and those of every earlier epoch lie below {@code firstCounter}.
  *
- * @param installed whether the sentinel has been written with this epoch. Bumps start only afterwards, so a bump that
- *     matches nothing proves damage, whereas an epoch that is not installed can safely be written again
+ * @param installed whether the sentinel has been written with this epoch. Bumps start only afterwards, so a sentinel
+ *     of an earlier epoch proves damage, whereas an epoch that is not installed can safely be written again
  * @param fences the latest fence of each stream, oldest first. They are part of this record so that a stream which knows
  *     that a counter is in range also knows every fence below that counter
  */

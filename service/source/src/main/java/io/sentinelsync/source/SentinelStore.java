@@ -28,6 +28,13 @@ public interface SentinelStore {
     Bytes readSentinel();
 
     /**
+     * Like {@link #readSentinel}, but the result includes every write that was acknowledged before the call. It first
+     * writes a temporary marker on the same server, which fails on a deposed primary.
+     */
+    @Nullable
+    Bytes readLatestSentinel();
+
+    /**
      * Increments the counter and sets {@code fields}, if the sentinel has {@code epoch} and
      * {@code minCounter <= counter < ceiling}, and if setting them replaces no other version or cluster.
      *
@@ -41,10 +48,19 @@ public interface SentinelStore {
      */
     boolean replaceSentinel(@Nullable Bytes expected, BsonDocument replacement);
 
-    /** Stores {@code nonce} in a document beside the sentinel, by which two nodes can tell that they reach one database. */
-    void writeMarker(long nonce);
+    /**
+     * Stores {@code nonce} in the document {@code markerId} beside the sentinel, by which two nodes can tell that they reach
+     * one database.
+     */
+    void writeMarker(String markerId, long nonce);
 
-    boolean hasMarker(long nonce);
+    /** The result can be stale. */
+    boolean hasMarker(String markerId, long nonce);
+
+    void deleteMarker(String markerId);
+
+    /** Returns, without blocking, a number that rises whenever writes may have begun to reach another server. */
+    long getConnectionGeneration();
 
     /** Returns, without blocking, whether a server that accepts writes has recently answered a heartbeat. */
     boolean isReachable();

@@ -40,6 +40,9 @@ public interface Source extends SentinelStore, AutoCloseable {
     /** Returns the document count from the collection's statistics; 0 if it does not exist. */
     long estimateDocumentCount(String collection);
 
+    /** Counts up to {@code maxCount} documents by reading them. Unlike the statistics, that is exact after a crash of MongoDB. */
+    long countDocuments(String collection, long maxCount);
+
     /** Returns those of {@code keys} that {@code collection} lacks, in their order. It transfers no document. */
     List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys);
 

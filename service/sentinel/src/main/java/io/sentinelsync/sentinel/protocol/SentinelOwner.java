@@ -11,7 +11,9 @@ import io.sentinelsync.source.SentinelStore;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster as the sentinel names it. One cluster owns a source database, and only that cluster writes its sentinel. */
@@ -34,6 +36,12 @@ public record SentinelOwner(long clusterId) {
 
     public boolean isNamedBy(@Nullable Bytes sentinel) {
         return readFrom(sentinel).equals(Optional.of(this));
+    }
+
+    /** Returns whether the cluster field of {@code sentinel} satisfies the condition of this owner's bumps. */
+    public boolean canBump(Bytes sentinel) {
+        BsonValue name = RawBson.wrapDocument(sentinel).get(SentinelStore.CLUSTER_FIELD, BsonNull.VALUE);
+        return name.isNull() || name.equals(new BsonString(toString()));
     }
 
     /**

@@ -152,7 +152,7 @@ final class DatabaseGuard implements DatabaseCheck {
         if (!metadata.getView().isEnabled(FeatureLevel.LEVEL_4)) {
             return true;
         }
-        store.writeMarker(markerNonce);
+        store.writeMarker(SourceViews.ADDRESS_MARKER_ID, markerNonce);
         return views.isMarkerVisible(markerNonce);
     }
 

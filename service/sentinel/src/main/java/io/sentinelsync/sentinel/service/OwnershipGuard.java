@@ -106,9 +106,19 @@ final class OwnershipGuard {
     /** Reads the sentinel, updates the refusal and returns what it has read. Blocks. */
     @Nullable
     Bytes readSentinel() {
+        return readSentinel(false);
+    }
+
+    /** Like {@link #readSentinel()}, with {@link SentinelStore#readLatestSentinel}. A refused node must not call it. */
+    @Nullable
+    Bytes readLatestSentinel() {
+        return readSentinel(true);
+    }
+
+    private @Nullable Bytes readSentinel(boolean needsLatest) {
         Bytes sentinel;
         try {
-            sentinel = store.readSentinel();
+            sentinel = needsLatest ? store.readLatestSentinel() : store.readSentinel();
             readFailure = null;
         } catch (RuntimeException e) {
             readFailure = ServiceException.from(e);

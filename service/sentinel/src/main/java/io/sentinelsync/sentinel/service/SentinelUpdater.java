@@ -156,15 +156,27 @@ final class SentinelUpdater {
         return counter;
     }
 
+    /** A bump also matches nothing on a deposed primary, so only the latest sentinel can show damage. */
     private void handleMismatch(SentinelEpoch epoch, long minCounter) throws InterruptedException, ExecutionException {
-        Bytes observed = guard.readSentinel();
+        // The second read writes a marker, which must not reach the database of another cluster.
+        guard.readSentinel();
         guard.throwIfRefused();
-        if (SentinelDocument.parse(observed) instanceof SentinelDocument document
-                && document.epoch() == epoch.epoch()
-                && document.getCheckpointCounter() == epoch.ceiling()) {
-            // The bumps used up the reserve while the metadata had no quorum. Nothing is damaged.
-            updateEpoch(createCeilingRaise(epoch, epoch.ceiling())).get();
-            return;
+        Bytes observed = guard.readLatestSentinel();
+        guard.throwIfRefused();
+        if (observed != null
+                && SentinelDocument.parse(observed) instanceof SentinelDocument document
+                && document.epoch() == epoch.epoch()) {
+            if (document.getCheckpointCounter() == epoch.ceiling()) {
+                // The bumps used up the reserve while the metadata had no quorum. Nothing is damaged.
+                updateEpoch(createCeilingRaise(epoch, epoch.ceiling())).get();
+                return;
+            }
+            if (document.counter() >= minCounter
+                    && document.offset() >= offset
+                    && document.getCheckpointCounter() < epoch.ceiling()
+                    && guard.getOwner().canBump(observed)) {
+                return;
+            }
         }
         String reason =
                 "The sentinel was deleted, overwritten or restored from backup: it does not have epoch=%d and an integer counter in %d..%d."

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Exchanges {@link SourceView}s between the nodes. Thread-safe. */
 final class SourceViews {
+    /** The marker of a node whose address is not recorded. Nodes of feature level 4 look for it by this ID. */
+    static final String ADDRESS_MARKER_ID = "marker";
+
     /** The request is whether to read the sentinel. Earlier releases do not answer, which every caller allows for. */
     private static final RpcMethod<Boolean, SourceView> GET_VIEW = new RpcMethod<>(
             "sentinel.getSourceView", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SourceView.class));
@@ -53,7 +56,7 @@ final class SourceViews {
                         nonce -> CompletableFuture.supplyAsync(
                                 () -> SourceRecord.readFrom(cluster.metadata().getView())
                                                 .hasAddress(address)
-                                        && store.hasMarker(nonce),
+                                        && store.hasMarker(ADDRESS_MARKER_ID, nonce),
                                 blockingPool));
     }
 

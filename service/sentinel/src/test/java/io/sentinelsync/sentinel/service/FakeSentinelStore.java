@@ -6,7 +6,9 @@ import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
@@ -15,7 +17,7 @@ final class FakeSentinelStore implements SentinelStore {
     /** The source's side, shared by all connections. */
     static final class Database {
         private final List<SentinelDocument> events = new ArrayList<>();
-        private volatile long markerNonce;
+        final Map<String, Long> markers = new ConcurrentHashMap<>();
         private Bytes sentinel;
 
         synchronized Bytes getSentinel() {
@@ -43,7 +45,10 @@ final class FakeSentinelStore implements SentinelStore {
 
     volatile Database database;
     volatile Runnable beforeWrite = () -> {};
+    volatile Runnable afterMismatch = () -> {};
     volatile Runnable afterBump = () -> {};
+    volatile Runnable beforeMarkerWrite = () -> {};
+    volatile long connectionGeneration;
     volatile boolean reachable = true;
 
     FakeSentinelStore(Database database) {
@@ -67,6 +72,7 @@ final class FakeSentinelStore implements SentinelStore {
                     || !RawBson.wrapDocument(readSentinel())
                             .get(CLUSTER_FIELD, fields.get(CLUSTER_FIELD))
                             .equals(fields.get(CLUSTER_FIELD))) {
+                afterMismatch.run();
                 return OptionalLong.empty();
             }
             BsonDocument next = current.toBsonDocument()
@@ -96,13 +102,30 @@ final class FakeSentinelStore implements SentinelStore {
     }
 
     @Override
-    public void writeMarker(long nonce) {
-        database.markerNonce = nonce;
+    public Bytes readLatestSentinel() {
+        beforeMarkerWrite.run();
+        return readSentinel();
     }
 
     @Override
-    public boolean hasMarker(long nonce) {
-        return database.markerNonce == nonce;
+    public void writeMarker(String markerId, long nonce) {
+        beforeMarkerWrite.run();
+        database.markers.put(markerId, nonce);
+    }
+
+    @Override
+    public boolean hasMarker(String markerId, long nonce) {
+        return Long.valueOf(nonce).equals(database.markers.get(markerId));
+    }
+
+    @Override
+    public void deleteMarker(String markerId) {
+        database.markers.remove(markerId);
+    }
+
+    @Override
+    public long getConnectionGeneration() {
+        return connectionGeneration;
     }
 
     @Override

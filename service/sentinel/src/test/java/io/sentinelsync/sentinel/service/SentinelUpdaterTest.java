@@ -1,6 +1,7 @@
 package io.sentinelsync.sentinel.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.cluster.EventLog;
@@ -17,10 +18,14 @@ import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import org.bson.BsonInt32;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +74,46 @@ class SentinelUpdaterTest {
 
         assertThat(writeBump(createUpdater(new FakeSentinelStore(database))).epoch())
                 .isEqualTo(3);
+    }
+
+    @Test
+    void keepsEpochWhenBumpReachesDeposedPrimary() {
+        var store = new FakeSentinelStore(database);
+        SentinelUpdater node = createUpdater(store);
+        var deposedPrimary = new FakeSentinelStore.Database();
+        deposedPrimary.restoreSentinel(writeBump(node).toBytes());
+        writeBump(node);
+        store.database = deposedPrimary;
+        store.beforeMarkerWrite = () -> {
+            throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "No majority acknowledged the write.");
+        };
+
+        assertThatThrownBy(() -> node.writeBump(List.of())).isInstanceOf(SourceException.class);
+
+        store.database = database;
+        assertThat(writeBump(node).epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsEpochWhenReadAfterMismatchShowsValidSentinel() {
+        var store = new FakeSentinelStore(database);
+        SentinelUpdater node = createUpdater(store);
+        var deposedPrimary = new FakeSentinelStore.Database();
+        deposedPrimary.restoreSentinel(writeBump(node).toBytes());
+        writeBump(node);
+        store.database = deposedPrimary;
+        store.afterMismatch = () -> store.database = database;
+
+        assertThat(writeBump(node).epoch()).isEqualTo(1);
+        assertThat(recordedEvents).isEmpty();
+    }
+
+    @Test
+    void repairsSentinelWhoseOnlyDamageIsClusterField() {
+        database.restoreSentinel(RawBson.encodeDocument(
+                writeBump(updater).toBsonDocument().append(SentinelStore.CLUSTER_FIELD, new BsonInt32(7))));
+
+        assertThat(writeBump(updater).epoch()).isEqualTo(2);
     }
 
     @ParameterizedTest

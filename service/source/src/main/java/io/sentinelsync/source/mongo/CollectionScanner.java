@@ -66,6 +66,16 @@ final class CollectionScanner {
         return session.runCommand(createCommand("count")).getNumber("n").longValue();
     }
 
+    long countDocuments(long maxCount) {
+        var pipeline = new BsonArray(List.of(
+                new BsonDocument("$limit", new BsonInt64(maxCount)), new BsonDocument("$count", new BsonString("n"))));
+        BsonDocument aggregate =
+                createCommand("aggregate").append("pipeline", pipeline).append("cursor", new BsonDocument());
+        return CommandCursor.readAll(session, session.getDatabase(), aggregate).stream()
+                .mapToLong(result -> RawBson.wrapDocument(result).getNumber("n").longValue())
+                .sum();
+    }
+
     /** A key that no query can name counts as present. */
     List<DocumentKey> findMissingKeys(List<DocumentKey> keys) {
         List<DocumentKey> queried =

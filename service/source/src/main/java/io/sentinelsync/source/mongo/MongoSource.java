@@ -190,6 +190,12 @@ public final class MongoSource implements Source {
     }
 
     @Override
+    public long countDocuments(String collection, long maxCount) {
+        checkArgument(maxCount > 0, "maxCount=%s is not positive", maxCount);
+        return runScan(collection, scanner -> scanner.countDocuments(maxCount));
+    }
+
+    @Override
     public List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys) {
         return runScan(collection, scanner -> scanner.findMissingKeys(keys));
     }
@@ -244,13 +250,28 @@ public final class MongoSource implements Source {
     }
 
     @Override
-    public void writeMarker(long nonce) {
-        sentinel.writeMarker(nonce);
+    public @Nullable Bytes readLatestSentinel() {
+        return sentinel.readLatestSentinel();
     }
 
     @Override
-    public boolean hasMarker(long nonce) {
-        return sentinel.hasMarker(nonce);
+    public void writeMarker(String markerId, long nonce) {
+        sentinel.writeMarker(markerId, nonce);
+    }
+
+    @Override
+    public boolean hasMarker(String markerId, long nonce) {
+        return sentinel.hasMarker(markerId, nonce);
+    }
+
+    @Override
+    public void deleteMarker(String markerId) {
+        sentinel.deleteMarker(markerId);
+    }
+
+    @Override
+    public long getConnectionGeneration() {
+        return clients.getConnectionGeneration();
     }
 
     @Override

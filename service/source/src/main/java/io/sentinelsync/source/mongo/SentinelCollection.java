@@ -9,6 +9,8 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -27,11 +29,13 @@ final class SentinelCollection {
     static final BsonDocument MAJORITY_READ = RawBsonDocument.parse("{level: 'majority'}");
     private static final BsonDocument MAJORITY_WRITE = RawBsonDocument.parse("{w: 'majority'}");
     private static final BsonString NAME = new BsonString(SentinelStore.COLLECTION);
-    private static final BsonString MARKER_ID = new BsonString("marker");
 
     private static final List<String> OWNER_FIELDS = List.of(SentinelStore.VERSION_FIELD, SentinelStore.CLUSTER_FIELD);
 
     private final SourceClients clients;
+
+    /** One ID per process, so that calls which fail before the deletion leave at most one document. */
+    private final String readMarkerId = "temporary-read-" + UUID.randomUUID();
 
     /** Writes stay on one server until it fails, so that the failure of any other does not delay them. */
     private volatile @Nullable ServerAddress lastServer;
@@ -102,23 +106,61 @@ final class SentinelCollection {
         }
     }
 
-    void writeMarker(long nonce) {
-        BsonDocument update = new BsonDocument("q", new BsonDocument("_id", MARKER_ID))
-                .append("u", createMarker(nonce))
+    @Nullable
+    Bytes readLatestSentinel() {
+        try (PinnedSession session = openSession()) {
+            writeMarker(session, readMarkerId, ThreadLocalRandom.current().nextLong());
+            deleteMarker(session, readMarkerId);
+            return readSentinel(session);
+        }
+    }
+
+    void writeMarker(String markerId, long nonce) {
+        try (PinnedSession session = openSession()) {
+            writeMarker(session, markerId, nonce);
+        }
+    }
+
+    boolean hasMarker(String markerId, long nonce) {
+        try (PinnedSession session = openSession()) {
+            return findDocument(session, createMarker(markerId, nonce)) != null;
+        }
+    }
+
+    void deleteMarker(String markerId) {
+        try (PinnedSession session = openSession()) {
+            deleteMarker(session, markerId);
+        }
+    }
+
+    private void writeMarker(PinnedSession session, String markerId, long nonce) {
+        // The upsert would create the collection without post-images, which the role readWrite cannot enable later.
+        new Catalog(session, clients.getDialect(session)).prepareSentinelCollection();
+        BsonDocument update = new BsonDocument("q", createMarkerQuery(markerId))
+                .append("u", createMarker(markerId, nonce))
                 .append("upsert", BsonBoolean.TRUE);
-        try (PinnedSession session = openSession()) {
-            runWrite(session, new BsonDocument("update", NAME).append("updates", new BsonArray(List.of(update))));
+        runStatement(session, "update", "updates", update);
+    }
+
+    private void deleteMarker(PinnedSession session, String markerId) {
+        BsonDocument deletion = new BsonDocument("q", createMarkerQuery(markerId)).append("limit", new BsonInt32(1));
+        runStatement(session, "delete", "deletes", deletion);
+    }
+
+    private void runStatement(PinnedSession session, String commandName, String listField, BsonDocument statement) {
+        BsonDocument command = new BsonDocument(commandName, NAME).append(listField, new BsonArray(List.of(statement)));
+        BsonArray errors = runWrite(session, command).getArray("writeErrors", new BsonArray());
+        if (!errors.isEmpty()) {
+            throw createWriteError(errors.get(0).asDocument());
         }
     }
 
-    boolean hasMarker(long nonce) {
-        try (PinnedSession session = openSession()) {
-            return findDocument(session, createMarker(nonce)) != null;
-        }
+    private static BsonDocument createMarkerQuery(String markerId) {
+        return new BsonDocument("_id", new BsonString(markerId));
     }
 
-    private static BsonDocument createMarker(long nonce) {
-        return new BsonDocument("_id", MARKER_ID).append("nonce", new BsonInt64(nonce));
+    private static BsonDocument createMarker(String markerId, long nonce) {
+        return createMarkerQuery(markerId).append("nonce", new BsonInt64(nonce));
     }
 
     private boolean insertSentinel(PinnedSession session, BsonDocument document) {

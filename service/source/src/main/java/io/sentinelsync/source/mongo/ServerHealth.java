@@ -37,9 +37,14 @@ final class ServerHealth implements ServerMonitorListener {
             // The offset keeps the order of the unsigned value in a signed long.
             memberLag.recordPosition(server, timestamp.getValue() + Long.MIN_VALUE, nowNanos);
         }
-        if (BsonBoolean.TRUE.equals(hello.get("isWritablePrimary")) || BsonBoolean.TRUE.equals(hello.get("ismaster"))) {
+        if (isWritable(hello)) {
             lastWritableNanos = nowNanos;
         }
+    }
+
+    static boolean isWritable(BsonDocument hello) {
+        return BsonBoolean.TRUE.equals(hello.get("isWritablePrimary"))
+                || BsonBoolean.TRUE.equals(hello.get("ismaster"));
     }
 
     MemberLag getMemberLag() {

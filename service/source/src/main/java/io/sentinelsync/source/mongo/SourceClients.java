@@ -40,6 +40,7 @@ final class SourceClients implements AutoCloseable {
     private final SourceSettings settings;
 
     private final ServerHealth health = new ServerHealth();
+    private final ReconnectionDetector reconnections = new ReconnectionDetector();
     private final PinningServerSelector selector = new PinningServerSelector(health);
 
     @GuardedBy("this")
@@ -129,6 +130,10 @@ final class SourceClients implements AutoCloseable {
         return settings.operationTimeout();
     }
 
+    long getConnectionGeneration() {
+        return reconnections.getGeneration();
+    }
+
     boolean hasWritableServer() {
         return writeClient != null && health.hasWritableServer();
     }
@@ -186,6 +191,8 @@ final class SourceClients implements AutoCloseable {
         return MongoClientSettings.builder(requireResolved(driverSettings))
                 .applyToSocketSettings(socket -> socket.readTimeout(readTimeout.toMillis(), MILLISECONDS))
                 .applyToServerSettings(server -> server.heartbeatFrequency(heartbeatInterval.toMillis(), MILLISECONDS))
+                .applyToServerSettings(server -> server.addServerMonitorListener(
+                        reconnections.createListener(List.of(readTimeout, heartbeatInterval))))
                 .applyToClusterSettings(cluster -> cluster.serverSelector(selector));
     }
 }

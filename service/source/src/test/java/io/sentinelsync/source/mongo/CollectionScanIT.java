@@ -44,6 +44,8 @@ class CollectionScanIT extends MongoSourceFixture {
 
         assertThat(scanKeys(rangeCount, chunkSize, "{}"))
                 .isEqualTo(ids.stream().map(DocumentKey::fromBsonValue).toList());
+        assertThat(source.countDocuments("orders", 3)).isEqualTo(3);
+        assertThat(source.countDocuments("orders", 1L << 40)).isEqualTo(ids.size());
         assertThat(source.estimateDocumentCount("orders")).isEqualTo(ids.size());
     }
 
@@ -85,6 +87,7 @@ class CollectionScanIT extends MongoSourceFixture {
         Bytes sentinel = RawBson.encodeDocument(createSentinel(1, 5));
 
         assertThat(source.listCollections(FILTER)).isEqualTo(new CollectionListing(sentinel, List.of(), false, null));
+        assertThat(source.countDocuments("orders", 1)).isZero();
         assertThat(source.estimateDocumentCount("orders")).isZero();
         assertThat(source.splitKeyRanges("orders", 4)).containsExactly(KeyRange.ALL);
         assertThat(source.readChunk(STREAM, "orders", KeyRange.ALL, new BsonDocument(), 10))

@@ -1,6 +1,7 @@
 package io.sentinelsync.source.mongo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
@@ -58,6 +59,30 @@ class SentinelCollectionIT extends MongoSourceFixture {
         assertThat(source.replaceSentinel(unnamed, createSentinel(2, 200))).isFalse();
         assertThat(source.bumpSentinel(1, 1, 100, BsonDocument.parse("{version: 2, cluster: 'a'}")))
                 .hasValue(3);
+    }
+
+    @Test
+    void readsLatestSentinelOnlyAfterMajorityAcknowledgedMarker() {
+        source.replaceSentinel(null, createSentinel(1, 1));
+        injectFailure("update", 1, "writeConcernError: {code: 64, errmsg: 'waiting for replication timed out'}");
+
+        assertThatThrownBy(source::readLatestSentinel).hasMessageContaining("replication");
+
+        assertThat(source.readLatestSentinel()).isEqualTo(source.readSentinel());
+        assertThat(server.getCollection(database, SentinelStore.COLLECTION).countDocuments())
+                .isOne();
+    }
+
+    @Test
+    void raisesConnectionGenerationAfterElection() {
+        source.replaceSentinel(null, createSentinel(1, 1));
+        long initialGeneration = source.getConnectionGeneration();
+        source.readSentinel();
+        assertThat(source.getConnectionGeneration()).isEqualTo(initialGeneration);
+
+        server.runAdminCommand("{replSetStepDown: 1, force: true}");
+
+        pollInSameThread().until(() -> source.getConnectionGeneration() > initialGeneration);
     }
 
     @Test
