@@ -1,5 +1,7 @@
 package io.sentinelsync.stream;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Codec;
@@ -21,6 +23,11 @@ public record StreamHead(
         RulesRevisions rules) {
     public static final StreamHead INITIAL = new StreamHead(LogPosition.START, 0, 0, 0, StreamState.SNAPSHOTTING);
     public static final Codec<StreamHead> CODEC = new Codec<>(StreamHead::writeTo, StreamHead::readFrom);
+
+    /** The JSON of feature levels 1 and 2 has no {@code rules}. */
+    public StreamHead {
+        rules = requireNonNullElse(rules, RulesRevisions.INITIAL);
+    }
 
     /** Creates the head of a stream whose rules have never changed in place. */
     public StreamHead(LogPosition position, long lastOpId, long checkpointId, long checkpointIndex, StreamState state) {

@@ -32,6 +32,13 @@ public final class NodeReleases {
         public FeatureLevel getFeatureLevel() {
             return new FeatureLevel(featureLevel);
         }
+
+        /** Returns the directory of the release's jars. */
+        Path buildLibraries() throws IOException {
+            var build = new ProcessBuilder(
+                    PROJECT_ROOT.resolve("bin/build-revision").toString(), commit);
+            return Path.of(runProcess(build).getOutput(0).strip());
+        }
     }
 
     private static final Path PROJECT_ROOT = Path.of(System.getProperty("project.root"));
@@ -41,9 +48,7 @@ public final class NodeReleases {
 
     public NodeReleases(Path directory, Release previous) throws IOException {
         this.directory = directory;
-        var build =
-                new ProcessBuilder(PROJECT_ROOT.resolve("bin/build-revision").toString(), previous.commit);
-        previousLibraries = Path.of(runProcess(build).getOutput(0).strip());
+        previousLibraries = previous.buildLibraries();
     }
 
     /** Makes every service node start with the previous release. */
