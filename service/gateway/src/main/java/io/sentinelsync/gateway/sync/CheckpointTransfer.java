@@ -38,7 +38,7 @@ final class CheckpointTransfer {
         COMPLETED,
         /** The checkpoint does not affect the client, and nothing was sent. */
         UNCHANGED,
-        /** A bucket's subscription is not loaded, and nothing was sent. */
+        /** A bucket's subscription is not loaded, and nothing was sent. Advance again when it is. */
         NEEDS_BUCKETS,
         /** The client may have seen a later checkpoint (I7), and nothing was sent. */
         NEEDS_LATER_CHECKPOINT,
@@ -83,14 +83,24 @@ final class CheckpointTransfer {
         return point.throughOpId();
     }
 
+    /** Returns false before the first step, and while the transfer waits for buckets or for its turn to resolve them. */
+    boolean isStarted() {
+        return isStarted;
+    }
+
     Result advanceState() {
+        Result result = runStep();
+        isStarted = result != Result.NEEDS_BUCKETS && result != Result.THROTTLED;
+        return result;
+    }
+
+    private Result runStep() {
         if (pendingCursors != null) {
             return sendData(pendingCursors);
         }
         if (!isStarted && selection.isLoadingManyLookups(view)) {
             return Result.NEEDS_BUCKETS;
         }
-        isStarted = true;
         if (selection.isResolvedAt(view, resolver, getCheckpointId())) {
             return collectSummaries();
         }

@@ -281,6 +281,15 @@ public final class Session {
             state = SessionState.THROTTLED;
             actor.getScheduler().scheduleRetry(this);
         } else {
+            if (transfer != null
+                    && !transfer.isStarted()
+                    && selection.isResolvedAt(
+                            selectedView,
+                            selectedView.getResolver(),
+                            selectedView.getHead().checkpointId())) {
+                // The head needs the same buckets, so moving to it loses nothing and can save a storage read.
+                abandonTransfer();
+            }
             advanceTransfer(
                     selectedView, transfer != null ? transfer : new CheckpointTransfer(this, selection, selectedView));
         }
@@ -297,12 +306,19 @@ public final class Session {
                 completedAtNanos = actor.getEnvironment().nanoClock().getAsLong();
             }
             case UNCHANGED -> markCurrent();
-            case NEEDS_BUCKETS -> state = SessionState.LOADING_BUCKETS;
+            case NEEDS_BUCKETS -> {
+                // The transfer keeps its checkpoint, because every later one may need yet another bucket.
+                state = SessionState.LOADING_BUCKETS;
+                transfer = current;
+            }
             case NEEDS_LATER_CHECKPOINT -> {
                 state = SessionState.WAITING_FOR_CHECKPOINT;
                 currentView.awaitCheckpoint(this);
             }
-            case THROTTLED -> state = SessionState.THROTTLED;
+            case THROTTLED -> {
+                state = SessionState.THROTTLED;
+                transfer = wasSuspended ? current : null;
+            }
             case READING -> transfer = current;
             case SENDING -> {
                 state = SessionState.WAITING_FOR_CLIENT;
@@ -327,7 +343,8 @@ public final class Session {
 
     /** The charge for a resolution includes loading and announcing its buckets. */
     private boolean isWorkCharged() {
-        return transfer != null || (state == SessionState.LOADING_BUCKETS && selection.isResolved());
+        return (transfer != null && transfer.isStarted())
+                || (state == SessionState.LOADING_BUCKETS && selection.isResolved());
     }
 
     private void resizeReservation(long bucketCount) {

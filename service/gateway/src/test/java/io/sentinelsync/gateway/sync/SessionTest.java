@@ -27,6 +27,23 @@ class SessionTest {
     private final ModelStream stream = simulation.firstStream;
 
     @Test
+    void completesCheckpointWhoseBucketsHaveLoadedAlthoughALaterOneAddsABucket() {
+        SimulatedClient ana = simulation.connectClient("ana");
+        source.writeDocument("jobs", "1", "ana", "edited");
+
+        CompletableFuture<Void> earlierReplies = cluster.holdStorageReplies();
+        source.writeDocument("memberships", "1", "ana", "first-crew");
+        simulation.publishCheckpoint();
+        source.writeDocument("memberships", "1", "ana", "second-crew");
+        cluster.holdStorageReplies();
+        simulation.publishCheckpoint();
+        earlierReplies.complete(null);
+        simulation.deliverMessages();
+
+        assertThat(ana.client.getRows()).containsEntry("jobs/1", "edited");
+    }
+
+    @Test
     void sendsOneWriteToAffectedClientsOnlyWithoutReadingStorage() {
         SimulatedClient ana = simulation.connectClient("ana");
         SimulatedClient ben = simulation.connectClient("ben");
