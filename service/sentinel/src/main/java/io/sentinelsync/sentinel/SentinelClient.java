@@ -34,6 +34,11 @@ public interface SentinelClient {
         return Optional.empty();
     }
 
+    /** Returns whether this node's relation to its source allows it to be ready for clients. */
+    default boolean isReady() {
+        return true;
+    }
+
     /** Reports, for metrics only, that a stream of this node has fetched a {@code stamp} that concerns it. */
     default void recordDelivery(Stamp stamp, long fetchedAtNanos) {}
 }

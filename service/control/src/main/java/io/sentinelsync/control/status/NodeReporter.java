@@ -102,9 +102,9 @@ public final class NodeReporter implements AutoCloseable {
     }
 
     /** Passes a load balancer's number of ready nodes on to the gateway. */
-    public void recordReadyNodeCount(int count) {
+    public void recordReadyNodeCount(int count, boolean isAuthenticated) {
         if (gateway != null) {
-            gateway.recordReadyNodeCount(count);
+            gateway.recordReadyNodeCount(count, isAuthenticated);
         }
     }
 

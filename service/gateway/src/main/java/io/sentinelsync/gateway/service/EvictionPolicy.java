@@ -19,6 +19,9 @@ final class EvictionPolicy {
     /** How long a report of the load balancer, or a sign of an outage of all nodes, stays valid. */
     private static final int EVIDENCE_TICKS = 50;
 
+    /** Anyone who reaches the admin port can send a report without a token, so those count only early in an isolation. */
+    private static final int MAX_UNAUTHENTICATED_TICKS = 300;
+
     private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     @GuardedBy("this")
@@ -40,10 +43,16 @@ final class EvictionPolicy {
     private long isolatedTicks;
 
     @GuardedBy("this")
+    private long lastConnectedTick;
+
+    @GuardedBy("this")
     private boolean isEvicting;
 
     /** {@code count} includes this node until the load balancer has seen that it is not ready. */
-    synchronized void recordReadyNodeCount(int count) {
+    synchronized void recordReadyNodeCount(int count, boolean isAuthenticated) {
+        if (!isAuthenticated && tickCount - lastConnectedTick > MAX_UNAUTHENTICATED_TICKS) {
+            return;
+        }
         readyNodeCount = count;
         reportExpiryTick = tickCount + EVIDENCE_TICKS;
     }
@@ -54,6 +63,9 @@ final class EvictionPolicy {
         boolean isLate = tickCount > 0 && nowNanos - lastTickNanos > MAX_TICK_INTERVAL_NANOS;
         lastTickNanos = nowNanos;
         boolean hasReport = tickCount++ < reportExpiryTick;
+        if (!isIsolated) {
+            lastConnectedTick = tickCount;
+        }
         boolean lacksReadyNode = hasReport && readyNodeCount == 0;
         if (isLate || lacksReadyNode) {
             outageExpiryTick = tickCount + EVIDENCE_TICKS;

@@ -141,7 +141,7 @@ public final class GatewayService implements AutoCloseable {
                 new UserHistory(settings.limits().maxBufferedBytes() / 8),
                 threads.encodingExecutor,
                 settings.limits());
-        readiness = new ReadinessMonitor(cluster, environment.feeds(), transport, actors);
+        readiness = new ReadinessMonitor(cluster, environment.feeds(), environment.sentinel(), transport, actors);
         var initializer = new SocketInitializer(transport, settings.tls(), threads.signatureExecutor);
         // A client that connected before this would receive RULE_SET_NOT_FOUND.
         follower.applyMetadata();
@@ -172,8 +172,8 @@ public final class GatewayService implements AutoCloseable {
     }
 
     /** Records how many nodes a load balancer considers ready, which tells whether they could take this node's clients. */
-    public void recordReadyNodeCount(int count) {
-        readiness.recordReadyNodeCount(count);
+    public void recordReadyNodeCount(int count, boolean isAuthenticated) {
+        readiness.recordReadyNodeCount(count, isAuthenticated);
     }
 
     /**

@@ -4,10 +4,12 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.service.IsolationDetector.Suspicion;
 import io.sentinelsync.gateway.sync.RuleSetActor;
+import io.sentinelsync.gateway.transport.ConnectionRegistry;
 import io.sentinelsync.gateway.transport.TransportContext;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.stream.feed.Feeds;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +20,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fails a gateway's readiness while its node is isolated from the cluster, or from a stream's leader that another gateway
- * reaches, and sends its clients to other nodes.
+ * reaches, and sends its clients to other nodes. It does the same while another cluster owns the source, because that cluster
+ * may have served later checkpoints.
  */
 final class ReadinessMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(ReadinessMonitor.class);
 
     private final ClusterClient cluster;
+    private final SentinelClient sentinel;
     private final TransportContext transport;
     private final Map<String, RuleSetActor> actors;
     private final IsolationDetector isolationDetector;
@@ -32,8 +36,14 @@ final class ReadinessMonitor {
     private final EvictionPolicy evictionPolicy = new EvictionPolicy();
     private boolean isEvicting;
 
-    ReadinessMonitor(ClusterClient cluster, Feeds feeds, TransportContext transport, Map<String, RuleSetActor> actors) {
+    ReadinessMonitor(
+            ClusterClient cluster,
+            Feeds feeds,
+            SentinelClient sentinel,
+            TransportContext transport,
+            Map<String, RuleSetActor> actors) {
         this.cluster = cluster;
+        this.sentinel = sentinel;
         this.transport = transport;
         this.actors = actors;
         isolationDetector = new IsolationDetector(cluster.metadata()::readLatest);
@@ -43,11 +53,11 @@ final class ReadinessMonitor {
                 new IsolationDetector(() -> CompletableFuture.allOf(collectFeedLiveness().keySet().stream()
                         .map(feeds::readLatestHead)
                         .toArray(CompletableFuture<?>[]::new)));
-        transport.connections().setReady(!transport.tokenVerifier().awaitsKeys());
+        updateReadiness(false);
     }
 
-    void recordReadyNodeCount(int count) {
-        evictionPolicy.recordReadyNodeCount(count);
+    void recordReadyNodeCount(int count, boolean isAuthenticated) {
+        evictionPolicy.recordReadyNodeCount(count, isAuthenticated);
     }
 
     /** Runs once per tick, always on the same thread. */
@@ -55,27 +65,37 @@ final class ReadinessMonitor {
         boolean lacksStream = streamIsolationDetector.detectIsolation(
                 peerFeedCheck.detectBetterPeer() ? Suspicion.PARTIAL : Suspicion.NONE);
         boolean isIsolated = isolationDetector.detectIsolation(assessIsolation()) || lacksStream;
-        transport
-                .connections()
-                .setReady(!isIsolated && !transport.tokenVerifier().awaitsKeys());
+        updateReadiness(isIsolated);
+        boolean isDisplaced = sentinel.findRefusal()
+                .filter(refusal -> ServiceException.hasCode(refusal, SentinelError.SOURCE_OWNED))
+                .isPresent();
         boolean shouldEvict = evictionPolicy.shouldEvictClients(isIsolated, System.nanoTime())
-                || cluster.liveness().awaitsInboundTraffic();
+                || cluster.liveness().awaitsInboundTraffic()
+                || isDisplaced;
         if (shouldEvict == isEvicting) {
             return;
         }
         isEvicting = shouldEvict;
         transport.connections().setClusterReachable(!isEvicting);
         if (isEvicting) {
-            ServiceException failure = GatewayError.GATEWAY_UNAVAILABLE.createException(
-                    "This node cannot reach its cluster. Retry at another node.");
+            ServiceException failure = ConnectionRegistry.createEvictionError();
+            String isolationCause = lacksStream ? "cannot reach the leader of a stream" : "cannot reach its cluster";
             LOG.warn(
-                    "{}: This node cannot reach {} and sends its clients to other nodes.",
+                    "{}: This node {} and sends its clients to other nodes.",
                     failure.getCode(),
-                    lacksStream ? "the leader of a stream" : "its cluster");
+                    isDisplaced ? "has lost its source to another cluster" : isolationCause);
             actors.values().forEach(actor -> actor.failRequests(failure));
         } else {
-            LOG.info("This node reaches its cluster again and accepts clients.");
+            LOG.info("This node accepts clients again.");
         }
+    }
+
+    private void updateReadiness(boolean isIsolated) {
+        transport
+                .connections()
+                .setReady(!isIsolated
+                        && sentinel.isReady()
+                        && !transport.tokenVerifier().awaitsKeys());
     }
 
     private Map<StreamId, Boolean> collectFeedLiveness() {

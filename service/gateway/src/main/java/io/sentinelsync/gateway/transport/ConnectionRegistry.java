@@ -86,7 +86,8 @@ public final class ConnectionRegistry {
         isClusterReachable = isReachable;
         if (!isReachable) {
             streams.forEach(stream -> {
-                stream.requestReconnect("The node asked the client to reconnect, because it had lost its cluster.");
+                stream.requestReconnect(
+                        "The node asked the client to reconnect, because it had lost its cluster or the ownership of the source.");
                 stream.scheduleClose();
             });
         }
@@ -120,10 +121,14 @@ public final class ConnectionRegistry {
                 .forEach(stream -> stream.failResponse(failure));
     }
 
+    public static ServiceException createEvictionError() {
+        return GatewayError.GATEWAY_UNAVAILABLE.createException(
+                "This node cannot reach its cluster, or another cluster owns its source. Retry at another node.");
+    }
+
     void checkClusterReachable() {
         if (!isClusterReachable) {
-            throw GatewayError.GATEWAY_UNAVAILABLE.createException(
-                    "This node cannot reach its cluster. Retry at another node.");
+            throw createEvictionError();
         }
     }
 
@@ -134,7 +139,7 @@ public final class ConnectionRegistry {
         }
         if (!isReady) {
             throw GatewayError.GATEWAY_UNAVAILABLE.createException(
-                    "This node cannot reach its cluster, or lacks the keys of a JWKS URL.");
+                    "This node cannot reach its cluster, must not use its source, or lacks the keys of a JWKS URL.");
         }
     }
 

@@ -38,6 +38,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private final List<Runnable> headReadActions = new ArrayList<>();
     private volatile MetadataView metadata = MetadataView.EMPTY;
     private volatile boolean isReachable = true;
+    private volatile Optional<ServiceException> refusal = Optional.empty();
     private CompletableFuture<Void> storageGate = CompletableFuture.completedFuture(null);
     private double faultProbability;
     private int maxPageOperations = 3;
@@ -332,6 +334,20 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     @Override
     public void reportDamage(long epoch, String reason) {
         throw new UnsupportedOperationException();
+    }
+
+    public void setRefusal(Optional<ServiceException> refusal) {
+        this.refusal = refusal;
+    }
+
+    @Override
+    public Optional<ServiceException> findRefusal() {
+        return refusal;
+    }
+
+    @Override
+    public boolean isReady() {
+        return refusal.isEmpty();
     }
 
     synchronized boolean drawFault() {

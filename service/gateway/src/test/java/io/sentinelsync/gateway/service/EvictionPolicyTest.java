@@ -11,6 +11,16 @@ class EvictionPolicyTest {
 
     private final EvictionPolicy policy = new EvictionPolicy();
     private long nowMillis;
+    private boolean isAuthenticated = true;
+
+    @Test
+    void boundsEachDelayByReportsWithoutAToken() {
+        isAuthenticated = false;
+
+        assertThat(countTicksBeforeEviction(0)).isEqualTo(380);
+        advanceTick(false);
+        assertThat(countTicksBeforeEviction(0)).isEqualTo(380);
+    }
 
     @Test
     void evictsSoonWhileOtherNodesAreReady() {
@@ -43,7 +53,7 @@ class EvictionPolicyTest {
 
     @Test
     void ignoresExpiredReport() {
-        policy.recordReadyNodeCount(0);
+        policy.recordReadyNodeCount(0, true);
 
         assertThat(countTicksBeforeEviction(null)).isEqualTo(80);
     }
@@ -51,7 +61,7 @@ class EvictionPolicyTest {
     @Test
     void evictsUntilIsolationEnds() {
         countTicksBeforeEviction(2);
-        policy.recordReadyNodeCount(0);
+        policy.recordReadyNodeCount(0, true);
 
         assertThat(advanceTick(true)).isTrue();
         assertThat(advanceTick(false)).isFalse();
@@ -61,7 +71,7 @@ class EvictionPolicyTest {
     private int countTicksBeforeEviction(@Nullable Integer readyNodeCount) {
         for (int tickCount = 0; tickCount < MAX_TICKS; tickCount++) {
             if (readyNodeCount != null) {
-                policy.recordReadyNodeCount(readyNodeCount);
+                policy.recordReadyNodeCount(readyNodeCount, isAuthenticated);
             }
             if (advanceTick(true)) {
                 return tickCount;

@@ -9,11 +9,11 @@ import java.io.IOException;
 import java.util.Map;
 
 /**
- * An authenticated request.
+ * A request, which is authenticated unless its route is public.
  *
  * @param parameters the route's path variables and the query parameters, decoded
  */
-public record AdminRequest(Map<String, String> parameters, Bytes body) {
+public record AdminRequest(Map<String, String> parameters, Bytes body, boolean isAuthenticated) {
     public String getParameter(String name) {
         String value = parameters.get(name);
         if (value == null) {

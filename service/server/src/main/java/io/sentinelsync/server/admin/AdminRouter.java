@@ -182,6 +182,6 @@ public final class AdminRouter {
                 parameters.put(route.segments().get(index).substring(1), path.get(index));
             }
         }
-        return route.handler().apply(new AdminRequest(parameters, body));
+        return route.handler().apply(new AdminRequest(parameters, body, access == Access.GRANTED));
     }
 }

@@ -64,7 +64,7 @@ public final class AdminRoutes {
         router.addPublicRoute("GET /probes/readiness", request -> {
             Optional.ofNullable(request.parameters().get("readyNodes"))
                     .map(Integer::parseUnsignedInt)
-                    .ifPresent(reporter::recordReadyNodeCount);
+                    .ifPresent(count -> reporter.recordReadyNodeCount(count, request.isAuthenticated()));
             boolean isReady = reporter.isReady();
             return Response.fromJson(isReady ? 200 : 503, Map.of("ready", isReady));
         });

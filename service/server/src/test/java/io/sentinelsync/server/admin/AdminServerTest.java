@@ -50,6 +50,16 @@ class AdminServerTest {
     }
 
     @Test
+    void tellsPublicRouteWhetherTheRequestHasAValidToken() throws IOException {
+        router.addPublicRoute("GET /probe", request -> "isAuthenticated=" + request.isAuthenticated());
+        sendText("GET /probe HTTP/1.1\nAuthorization: Bearer wrong\n\n");
+        sendText("GET /probe HTTP/1.1\nAuthorization: Bearer viewer\nConnection: close\n\n");
+
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                .containsSubsequence("isAuthenticated=false", "isAuthenticated=true");
+    }
+
+    @Test
     void allowsOnlyGetRequestsWithReadOnlyToken() throws IOException {
         router.addRoute("GET /value", request -> receivedBodies);
         sendText("PUT /value HTTP/1.1\nAuthorization: Bearer viewer\nContent-Length: 1\n\na");

@@ -38,7 +38,9 @@ public record LoadBalancerConfig(String bindAddress, String configDirectory, Str
         if (!usesTls) {
             // The resolvers would not find a host that only /etc/hosts names.
             config = "global\nnbthread 1\n"
-                    + config.replaceAll("default-server (ssl|resolvers) .*| ssl crt .*|parse-resolv-conf", "");
+                    + config.replaceAll(
+                            "default-server (ssl|resolvers) .*| ssl crt .*|parse-resolv-conf|http-request set-header Authorization .*",
+                            "");
         }
         return config.lines()
                 .map(String::strip)
