@@ -18,7 +18,6 @@ import java.net.URI;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -89,13 +88,19 @@ class RSocketEndpointTest {
         sendStreamRequest("application/json", 3);
         receiveLine();
 
-        RSocketFrame first = frames.take();
-        RSocketFrame last = frames.take();
+        var line = new BinaryWriter();
+        RSocketFrame fragment;
+        do {
+            fragment = frames.take();
+            assertThat(fragment.body().length())
+                    .as("what a link of 10 kbit/s carries within an SDK's timeout of 30 s")
+                    .isLessThan(37_500);
+            line.writeRaw(fragment.body());
+        } while (fragment.flags() == 0xA0);
 
-        assertThat(first.body().length()).isEqualTo(0xFFFFFF - 6);
-        assertThat(List.of(first.flags(), last.flags())).containsExactly(0xA0, 0x20);
-        client.receiveLine(HttpSyncStream.decodeBson(
-                new BinaryWriter().writeRaw(first.body()).writeRaw(last.body()).toArray()));
+        assertThat(fragment.flags()).isEqualTo(0x20);
+        assertThat(line.size()).isGreaterThan(0xFFFFFF);
+        client.receiveLine(HttpSyncStream.decodeBson(line.toArray()));
         assertThat(receiveLine()).isTrue();
         assertThat(client.getRows().get("jobs/1")).hasSameSizeAs(content);
     }

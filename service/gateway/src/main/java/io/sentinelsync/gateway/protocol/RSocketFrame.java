@@ -28,7 +28,9 @@ public record RSocketFrame(int streamId, int type, int flags, Bytes body) {
     public static final int FLAG_COMPLETE = 0x40;
     public static final int FLAG_NEXT = 0x20;
     private static final int HEADER_BYTES = 6;
-    public static final int MAX_BODY_BYTES = 0xFFFFFF - HEADER_BYTES;
+    /** An SDK closes a WebSocket on which no whole message arrives for 30 s, so longer lines are sent in fragments. */
+    public static final int MAX_BODY_BYTES = 32 * 1024;
+
     private static final int REJECTED_SETUP = 0x003;
     private static final int APPLICATION_ERROR = 0x201;
 

@@ -251,9 +251,7 @@ public final class GatewayService implements AutoCloseable {
         Collections.shuffle(shuffledActors);
         shuffledActors.forEach(RuleSetActor::onTimer);
         transport.tokenVerifier().refreshKeysIfDue();
-        if (environment.sendBudget().isExhausted()) {
-            transport.connections().closeStalledStreams();
-        }
+        transport.connections().closeStalledStreams(environment.sendBudget());
         readiness.onTimer();
     }
 

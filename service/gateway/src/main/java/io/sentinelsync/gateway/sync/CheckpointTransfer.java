@@ -46,6 +46,8 @@ final class CheckpointTransfer {
         THROTTLED,
         /** The session has a storage read or a large resolution in progress. Advance again after it. */
         READING,
+        /** The next lines do not fit into the send budget. Advance again later. */
+        NEEDS_MEMORY,
         /** Lines were sent and more remain. Advance again when the output is writable. */
         SENDING
     }
@@ -65,6 +67,9 @@ final class CheckpointTransfer {
 
     private List<SyncLine> unsentLines = new ArrayList<>(4);
     private int unsentBytes;
+    /** The size of the pages that were discarded for lack of memory, and must be read again; otherwise 0. */
+    private int discardedBytes;
+
     private boolean hasReadPages;
     private boolean isStarted;
     private boolean hasReadLookups;
@@ -244,9 +249,19 @@ final class CheckpointTransfer {
                 return Result.SENDING;
             }
             DataLine line = cursors.element().findUnsentLine();
+            if (!allowsLines(line == null ? discardedBytes : line.estimateSize())) {
+                flushLines();
+                return Result.NEEDS_MEMORY;
+            }
             if (line == null) {
                 session.awaitRead(
-                        session.getActor().getPageReader().readPages(point, cursors, session),
+                        session.getActor()
+                                .getPageReader()
+                                .readPages(
+                                        point,
+                                        cursors,
+                                        session,
+                                        () -> session.isClosed() || !allowsLines(discardedBytes)),
                         pages -> addPages(pages, cursors));
                 return Result.READING;
             }
@@ -262,6 +277,15 @@ final class CheckpointTransfer {
     }
 
     private void addPages(List<Page> pages, Deque<BucketCursor> cursors) {
+        // Any number of sessions can have found room in the budget before their reads.
+        int pageBytes = pages.stream()
+                .mapToInt(page -> page.line() == null ? 0 : page.line().estimateSize())
+                .sum();
+        if (pages.isEmpty() || !allowsLines(pageBytes)) {
+            discardedBytes = Math.max(discardedBytes, pageBytes);
+            return;
+        }
+        discardedBytes = 0;
         hasReadPages = true;
         List<BucketCursor> unfinished = new ArrayList<>();
         for (Page page : pages) {
@@ -277,6 +301,10 @@ final class CheckpointTransfer {
             }
         }
         Lists.reverse(unfinished).forEach(cursors::addFirst);
+    }
+
+    private boolean allowsLines(int byteCount) {
+        return session.getActor().getEnvironment().sendBudget().allowsLines(byteCount, session.isConfirmationDue());
     }
 
     private void addLine(SyncLine line) {

@@ -40,8 +40,9 @@ final class PageReadQueue {
         this.executor = executor;
     }
 
-    /** Returns the next page of each cursor in a non-empty prefix of {@code pendingCursors}. */
-    CompletableFuture<List<Page>> readPages(ReadPoint point, Queue<BucketCursor> pendingCursors, Session session) {
+    /** Returns the next page of each cursor in a prefix of {@code pendingCursors}, which is empty only if the read was cancelled. */
+    CompletableFuture<List<Page>> readPages(
+            ReadPoint point, Queue<BucketCursor> pendingCursors, Session session, BooleanSupplier isCancelled) {
         BucketCursor first = pendingCursors.element();
         ReadClass downloadClass = first.isFullDownload() ? ReadClass.FULL_DOWNLOAD : ReadClass.INCREMENTAL;
         ReadQueue queue = queues.computeIfAbsent(
@@ -59,7 +60,7 @@ final class PageReadQueue {
         }
         return queue.submitRead(
                 point,
-                session::isClosed,
+                isCancelled,
                 pendingCursors.stream()
                         .takeWhile(cursor -> !isCacheable(cursor) && cursor.getPriority() == first.getPriority())
                         .limit(MAX_RANGES_PER_READ)

@@ -319,6 +319,11 @@ public final class Session {
                 state = SessionState.THROTTLED;
                 transfer = wasSuspended ? current : null;
             }
+            case NEEDS_MEMORY -> {
+                state = SessionState.WAITING_FOR_MEMORY;
+                transfer = current;
+                actor.getScheduler().scheduleRetry(this);
+            }
             case READING -> transfer = current;
             case SENDING -> {
                 state = SessionState.WAITING_FOR_CLIENT;

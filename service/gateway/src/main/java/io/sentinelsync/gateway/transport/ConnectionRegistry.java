@@ -9,6 +9,7 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.sync.SendBudget;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.EvictableSockets;
 import java.lang.management.ManagementFactory;
@@ -26,6 +27,9 @@ public final class ConnectionRegistry {
     private static final long RESERVED_DESCRIPTORS = 1024;
 
     private static final long MAX_STALL_NANOS = SECONDS.toNanos(2);
+
+    /** Applies while only large rows wait. A proxy takes a slow client's data in bursts that are seconds apart. */
+    private static final long MAX_LARGE_STALL_NANOS = SECONDS.toNanos(15);
 
     private final Set<StreamConnection> streams = ConcurrentHashMap.newKeySet();
     private final Map<EventLoop, WriteScheduler> writeSchedulers = new ConcurrentHashMap<>();
@@ -112,13 +116,17 @@ public final class ConnectionRegistry {
         }
     }
 
-    /** Disconnects clients that have stopped reading, to free their buffers. They resume from their positions. */
-    public void closeStalledStreams() {
+    /** Disconnects clients that have stopped reading, if others need their buffers. They resume from their positions. */
+    public void closeStalledStreams(SendBudget budget) {
+        if (!budget.isExhausted() && !budget.isLargeShareExhausted()) {
+            return;
+        }
+        long timeoutNanos = budget.isExhausted() ? MAX_STALL_NANOS : MAX_LARGE_STALL_NANOS;
         ServiceException failure = GatewayError.LIMIT_EXCEEDED.createException(
                 "The node has reached maxBufferedBytes and this client is not reading.");
         streams.stream()
-                .filter(stream -> stream.getStalledNanos() > MAX_STALL_NANOS)
-                .forEach(stream -> stream.failResponse(failure));
+                .filter(stream -> stream.getStalledNanos() > timeoutNanos)
+                .forEach(stream -> stream.failIfNotReading(timeoutNanos, failure));
     }
 
     public static ServiceException createEvictionError() {

@@ -17,8 +17,10 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
+import io.sentinelsync.gateway.sync.SendBudget;
 import io.sentinelsync.gateway.sync.Session;
 import io.sentinelsync.gateway.sync.SessionOutput;
+import io.sentinelsync.rpc.Transports;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,7 @@ abstract class StreamConnection implements SessionOutput {
         final List<SyncLine> lines = new ArrayList<>(4);
         final long queuedAtNanos = System.nanoTime();
         int estimatedSize;
+        int largeSize;
         boolean isBulk;
         boolean isConfirmation;
         boolean isExpedited;
@@ -81,6 +84,7 @@ abstract class StreamConnection implements SessionOutput {
     private volatile String ruleSet = "";
     private @Nullable Future<?> startTimer;
 
+    private int pendingWriteCount;
     private boolean isStarted;
     private boolean isEncoding;
     private boolean isExpired;
@@ -157,6 +161,10 @@ abstract class StreamConnection implements SessionOutput {
             }
             queuedBatch.lines.addAll(lines);
             queuedBatch.estimatedSize += size;
+            if (SendBudget.isLarge(size)) {
+                queuedBatch.largeSize += size;
+                context.sendBudget().addLargeBytes(size);
+            }
             queuedBatch.isBulk |= priority == Priority.BULK;
             queuedBatch.isConfirmation |= isConfirmation;
         }
@@ -208,6 +216,18 @@ abstract class StreamConnection implements SessionOutput {
         return unsentBytes.get() == 0 ? 0 : System.nanoTime() - progressAtNanos;
     }
 
+    /** Fails the response if a write is pending and the socket has sent no data for {@code timeoutNanos}. Thread-safe. */
+    final void failIfNotReading(long timeoutNanos, ServiceException failure) {
+        channel.eventLoop().execute(() -> {
+            // One write can take minutes, and only the kernel sees each step of its progress.
+            if (pendingWriteCount > 0
+                    && channel.isActive()
+                    && Transports.measureSendIdleNanos(channel) > timeoutNanos) {
+                failResponse(failure);
+            }
+        });
+    }
+
     final void writeQueuedLines() {
         Batch batch = isEncoding ? null : takeQueuedBatch();
         if (batch == null) {
@@ -250,6 +270,8 @@ abstract class StreamConnection implements SessionOutput {
     private void writeBatch(Batch batch, Supplier<List<Bytes>> encoder) {
         // The listener captures values instead of the batch, so that a slow reader does not keep its lines in memory.
         int estimatedSize = batch.estimatedSize;
+        int largeSize = batch.largeSize;
+        pendingWriteCount++;
         try {
             ensureStarted();
             List<Bytes> parts = encoder.get();
@@ -260,7 +282,7 @@ abstract class StreamConnection implements SessionOutput {
             context.metrics().recordWrite(batch.lines, byteCount);
             boolean isLast = isExpired && batch.lines.contains(new SyncLine.TokenExpiry(0));
             writeEncoded(parts, byteCount).addListener(write -> {
-                releaseBytes(estimatedSize);
+                releaseBytes(estimatedSize, largeSize);
                 if (!write.isSuccess()) {
                     Futures.ignoreResult(channel.close());
                 } else if (isLast) {
@@ -269,7 +291,7 @@ abstract class StreamConnection implements SessionOutput {
             });
         } catch (RuntimeException | OutOfMemoryError e) {
             // Direct memory can run out while the heap is healthy. Only this connection has lost lines.
-            releaseBytes(estimatedSize);
+            releaseBytes(estimatedSize, largeSize);
             channel.pipeline().fireExceptionCaught(e);
         }
         if (batch.isConfirmation) {
@@ -277,7 +299,11 @@ abstract class StreamConnection implements SessionOutput {
         }
     }
 
-    private void releaseBytes(int byteCount) {
+    private void releaseBytes(int byteCount, int largeSize) {
+        pendingWriteCount--;
+        if (largeSize > 0) {
+            context.sendBudget().addLargeBytes(-largeSize);
+        }
         progressAtNanos = System.nanoTime();
         context.sendBudget().addBytes(-byteCount);
         int previous = unsentBytes.getAndAdd(-byteCount);

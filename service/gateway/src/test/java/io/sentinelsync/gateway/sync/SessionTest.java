@@ -12,6 +12,7 @@ import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelSource;
 import io.sentinelsync.gateway.model.ModelStream;
 import io.sentinelsync.gateway.protocol.Encoding;
+import io.sentinelsync.gateway.protocol.SyncLine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,18 +30,18 @@ class SessionTest {
     @Test
     void completesCheckpointWhoseBucketsHaveLoadedAlthoughALaterOneAddsABucket() {
         SimulatedClient ana = simulation.connectClient("ana");
-        source.writeDocument("jobs", "1", "ana", "edited");
+        ana.receivedWrites.clear();
 
         CompletableFuture<Void> earlierReplies = cluster.holdStorageReplies();
         source.writeDocument("memberships", "1", "ana", "first-crew");
-        simulation.publishCheckpoint();
+        long firstCheckpointId = simulation.publishCheckpoint();
         source.writeDocument("memberships", "1", "ana", "second-crew");
         cluster.holdStorageReplies();
         simulation.publishCheckpoint();
         earlierReplies.complete(null);
         simulation.deliverMessages();
 
-        assertThat(ana.client.getRows()).containsEntry("jobs/1", "edited");
+        assertThat(ana.receivedWrites).flatMap(lines -> lines).contains(new SyncLine.Complete(firstCheckpointId));
     }
 
     @Test

@@ -1,0 +1,94 @@
+package io.sentinelsync.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LargeRowTest {
+    /** Exceeds what the kernel buffers for one socket. */
+    private static final int ROW_BYTES = 12 << 20;
+
+    private final List<Socket> sockets = new ArrayList<>();
+
+    @AfterEach
+    void closeSockets() throws Exception {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void limitsSessionsThatAwaitedOneReadAndStillServesOtherUsers() throws Exception {
+        int maxBufferedBytes = 4 * ROW_BYTES;
+        try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", maxBufferedBytes), null)) {
+            for (int index = 0; index < 8; index++) {
+                openSocket(gateway);
+            }
+            await().until(() -> listStates(gateway).stream().allMatch("current"::equals));
+            CompletableFuture<Void> replies = gateway.cluster.holdStorageReplies();
+            gateway.cluster.setMaxPageOperations(1);
+            gateway.cluster.getSource().writeDocument("jobs", "0", "ana", "x".repeat(ROW_BYTES));
+            gateway.publishDocument("jobs", "1", "ana", "y".repeat(ROW_BYTES));
+            await().atMost(GatewayFixture.TIMEOUT)
+                    .until(() -> listStates(gateway).stream().allMatch("reading_storage"::equals));
+
+            replies.complete(null);
+
+            await().atMost(GatewayFixture.TIMEOUT)
+                    .until(() -> !listStates(gateway).contains("reading_storage"));
+            assertThat(gateway.service.getStatistics().bufferedBytes())
+                    .isBetween((long) ROW_BYTES, (long) maxBufferedBytes);
+            assertThat(gateway.openStream("ben", "{}").readCheckpoint()).isEmpty();
+            HttpSyncStream waitingStream = gateway.openStream("ana", "{}");
+            closeSockets();
+            assertThat(waitingStream.readCheckpoint().keySet()).containsOnly("jobs/0", "jobs/1");
+        }
+    }
+
+    @Test
+    void keepsClientThatReadsOneRowSlowlyWhileTheBudgetIsExhausted() throws Exception {
+        try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
+            gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
+            Socket socket = openSocket(gateway);
+
+            int stepBytes = ROW_BYTES / 96;
+            for (int readBytes = 0; readBytes < ROW_BYTES; readBytes += stepBytes) {
+                assertThat(socket.getInputStream().readNBytes(stepBytes).length).isEqualTo(stepBytes);
+                MILLISECONDS.sleep(60);
+            }
+        }
+    }
+
+    private Socket openSocket(GatewayFixture gateway) throws Exception {
+        var socket = new Socket();
+        sockets.add(socket);
+        socket.setReceiveBufferSize(64 << 10);
+        socket.connect(new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), gateway.service.getAddress().port()));
+        socket.getOutputStream()
+                .write("POST /sync/stream HTTP/1.0\r\nAuthorization: %s\r\n\r\n"
+                        .formatted(GatewayFixture.createAuthorization("ana"))
+                        .getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 200");
+        return socket;
+    }
+
+    private static List<String> listStates(GatewayFixture gateway) {
+        return gateway.service.inspectUser("ana").join().connections().stream()
+                .map(UserInspection.Connection::state)
+                .toList();
+    }
+}
