@@ -5,5 +5,5 @@
 - **Cause.** `CopySession` carries a `StreamHead` as JSON, and those releases send no `rules`.
 - **Fix.** The field defaults to the initial revisions, the only ones that those releases have. It costs nothing.
 - **Test.** `JsonCompatibilityIT` loads the jars of each release, fills every record that is sent or stored as JSON, and decodes it with the other
-  release, in both directions. Without the fix it reported `CopySession.head.rules` and no other field. It does not judge whether 0 or `false` is the
+  release, in both directions. Without the fix it reported `CopySession.head.rules` as the only missing field. It does not judge whether 0 or `false` is the
   right default of a new primitive field, and it tries only the first constant of an enum.

@@ -22,7 +22,15 @@ class JsonCompatibilityIT {
                 var earlier = new ReleaseRecords(release.buildLibraries())) {
             List<String> failures = listFailures("upgrade", earlier, current);
             failures.addAll(listFailures("downgrade", current, earlier));
-            assertThat(failures).isEmpty();
+            if (release == Release.VERSION_0_1) {
+                // This release reads only a single audience. A deployment refuses any other token policy at its level.
+                assertThat(failures)
+                        .hasSize(2)
+                        .allSatisfy(failure ->
+                                assertThat(failure).startsWith("downgrade").contains("[\"audience\"]"));
+            } else {
+                assertThat(failures).isEmpty();
+            }
         }
     }
 
