@@ -15,11 +15,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +67,10 @@ final class ClosedSegmentReader {
             try (FileChannel channel = FileChannel.open(segment.file())) {
                 int[] recordOffsets = offsets.get(segment, () -> readOffsets(segment, channel));
                 int position = (int) (index - segment.firstIndex());
-                LogEntryProto record = parseRecord(readBytes(
-                        channel, recordOffsets[position], recordOffsets[position + 1] - recordOffsets[position]));
-                return record.getIndex() == index ? record : null;
+                byte[] stored = readBytes(
+                        channel, recordOffsets[position], recordOffsets[position + 1] - recordOffsets[position]);
+                LogEntryProto record = SegmentParser.parseRecord(stored, 0);
+                return record != null && record.getIndex() == index ? record : null;
             }
         } catch (IOException | ExecutionException e) {
             return null;
@@ -96,7 +95,6 @@ final class ClosedSegmentReader {
         return found == null ? null : found.getValue();
     }
 
-    /** Ratis stores a record as its length, its protocol buffer, and a CRC32C of both. */
     private static int[] readOffsets(Segment segment, FileChannel channel) throws IOException {
         var recordOffsets = new int[(int) (segment.lastIndex() - segment.firstIndex()) + 2];
         recordOffsets[0] = SegmentedRaftLogFormat.getHeaderLength();
@@ -110,20 +108,6 @@ final class ClosedSegmentReader {
             recordOffsets[position] = start + input.getTotalBytesRead() + length + Integer.BYTES;
         }
         return recordOffsets;
-    }
-
-    private static LogEntryProto parseRecord(byte[] stored) throws IOException {
-        int checksumOffset = stored.length - Integer.BYTES;
-        var checksum = new CRC32C();
-        checksum.update(stored, 0, checksumOffset);
-        if ((int) checksum.getValue() != ByteBuffer.wrap(stored).getInt(checksumOffset)) {
-            throw new IOException("The record's checksum differs");
-        }
-        CodedInputStream input =
-                UnsafeByteOperations.unsafeWrap(stored, 0, checksumOffset).newCodedInput();
-        input.enableAliasing(true);
-        input.readRawVarint32();
-        return LogEntryProto.parseFrom(input);
     }
 
     private static byte[] readBytes(FileChannel channel, int offset, int length) throws IOException {

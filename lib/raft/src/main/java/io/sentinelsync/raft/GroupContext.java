@@ -77,9 +77,11 @@ final class GroupContext {
     }
 
     ServiceException createFailure(Throwable cause) {
-        String message =
-                "The log of %s in %s failed: %s. The node stops. Remedy: check the disk and its free space, then restart the node."
-                        .formatted(this, directory, Throwables.getRootCause(cause));
+        String remedy = cause instanceof DamagedFileException
+                ? "no other member has this log, so restore the data directory from a backup, or empty it and run \"sentinel-sync metadata restore\""
+                : "check the disk and its free space, then restart the node";
+        String message = "The log of %s in %s failed: %s. The node stops. Remedy: %s."
+                .formatted(this, directory, Throwables.getRootCause(cause), remedy);
         return new ServiceException(RaftError.LOG_FAILED, message, cause);
     }
 

@@ -2,28 +2,30 @@ package io.sentinelsync.raft;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.io.MoreFiles;
-import io.sentinelsync.core.BinaryReader;
-import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Directories;
 import io.sentinelsync.core.DurableFiles;
-import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
  * The files of one member: Ratis's log, term and configuration, and a manifest. Only the manifest is changed while Ratis
@@ -45,7 +47,7 @@ final class LogDirectory {
         static final Manifest EMPTY = new Manifest(0, EntryId.NONE, EntryId.NONE, 0);
     }
 
-    private static final int FORMAT_VERSION = 1;
+    private static final String TERM_KEY = "term";
     private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
 
     private final Path root;
@@ -81,23 +83,14 @@ final class LogDirectory {
     }
 
     Manifest loadManifest() throws IOException {
-        if (Files.exists(getManifestFile())) {
-            var reader = new BinaryReader(Bytes.wrap(Files.readAllBytes(getManifestFile())));
-            manifest = Json.decode(
-                    reader.checkVersion("Raft manifest " + getManifestFile(), FORMAT_VERSION)
-                            .readRemaining(),
-                    Manifest.class);
+        if (!Files.notExists(getManifestFile())) {
+            manifest = ChecksummedJsonFile.readValue(getManifestFile(), "Raft manifest", Manifest.class);
         }
         return manifest;
     }
 
     void writeManifest(Manifest newManifest) throws IOException {
-        DurableFiles.writeFile(
-                getManifestFile(),
-                new BinaryWriter()
-                        .writeByte(FORMAT_VERSION)
-                        .writeRaw(Json.encode(newManifest))
-                        .toBytes());
+        ChecksummedJsonFile.writeValue(getManifestFile(), newManifest);
         manifest = newManifest;
     }
 
@@ -106,24 +99,62 @@ final class LogDirectory {
                 historyId, manifest.catchUpTarget(), manifest.snapshotEntry(), manifest.snapshotStateIndex()));
     }
 
+    /** Fails if a Ratis server of another process uses the directory. Unlike Ratis's own check, it needs no free space. */
+    void checkUnlocked() throws IOException {
+        Path file = getGroupDirectory().resolve("in_use.lock");
+        if (Files.exists(file)) {
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                if (channel.tryLock() == null) {
+                    throw new IOException("Another process has locked " + file);
+                }
+            } catch (OverlappingFileLockException e) {
+                // A server of this process is closing itself. The next server waits for its lock.
+            }
+        }
+    }
+
+    /**
+     * Returns 0 if the file has no term, as after a write by Ratis on a full disk. That is the state of an old disk, for which
+     * the {@link RestartRule} supplies the term.
+     */
     long readTerm() throws IOException {
-        try (RaftStorage storage = openStorage()) {
-            return storage.getMetadataFile().getMetadata().getTerm();
+        var properties = new Properties();
+        try {
+            properties.load(new ByteArrayInputStream(Files.readAllBytes(getTermFile())));
+            return Long.parseLong(properties.getProperty(TERM_KEY, "0"));
+        } catch (NoSuchFileException | IllegalArgumentException e) {
+            return 0;
         }
     }
 
-    /** Stores {@code term} with a vote for {@code self}, so that the member grants no other vote in it. */
+    /** Stores {@code term} in Ratis's format, with a vote for {@code self}, so that the member grants no other vote in it. */
     void writeTerm(long term, NodeId self) throws IOException {
-        try (RaftStorage storage = openStorage()) {
-            storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, RatisPeers.toPeerId(self)));
-        }
-        DurableFiles.syncPath(getSegmentDirectory());
+        var properties = new Properties();
+        properties.setProperty(TERM_KEY, Long.toString(term));
+        properties.setProperty("votedFor", self.value());
+        var content = new StringWriter();
+        properties.store(content, null);
+        DurableFiles.writeFile(getTermFile(), Bytes.fromUtf8(content.toString()));
     }
 
-    /** Returns the last applied configuration entry. */
+    /** Returns the last applied configuration entry. Throws {@link DamagedFileException} if the file holds none. */
     Optional<LogEntryProto> readConfiguration() throws IOException {
         Path file = getConfigurationFile();
-        return Files.exists(file) ? Optional.of(LogEntryProto.parseFrom(Files.readAllBytes(file))) : Optional.empty();
+        try {
+            LogEntryProto entry = LogEntryProto.parseFrom(Files.readAllBytes(file));
+            if (!entry.hasConfigurationEntry() || RatisPeers.listVoters(entry).isEmpty()) {
+                throw new DamagedFileException(file, "it has no voters");
+            }
+            return Optional.of(entry);
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (InvalidProtocolBufferException | RuntimeException e) {
+            throw new DamagedFileException(file, e.toString());
+        }
+    }
+
+    void deleteConfiguration() throws IOException {
+        Files.deleteIfExists(getConfigurationFile());
     }
 
     void writeConfiguration(LogEntryProto entry) throws IOException {
@@ -133,7 +164,8 @@ final class LogDirectory {
     /** Returns the segment files by their first index. */
     NavigableMap<Long, Path> listSegments() throws IOException {
         NavigableMap<Long, Path> segments = new TreeMap<>();
-        if (Files.isDirectory(getSegmentDirectory())) {
+        // Files.exists returns false after an I/O error, which would make the log look empty.
+        if (!Files.notExists(getSegmentDirectory())) {
             for (Path file : MoreFiles.listFiles(getSegmentDirectory())) {
                 Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
                 if (name.matches()) {
@@ -164,22 +196,16 @@ final class LogDirectory {
         return root.toString();
     }
 
-    private RaftStorage openStorage() throws IOException {
-        RaftStorage storage = RaftStorage.newBuilder()
-                .setDirectory(getGroupDirectory().toFile())
-                .setOption(RaftStorage.StartupOption.RECOVER)
-                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
-                .build();
-        storage.initialize();
-        return storage;
-    }
-
     private Path getGroupDirectory() {
         return getStorageDirectory().resolve(ratisGroupId.getUuid().toString());
     }
 
     private Path getSegmentDirectory() {
         return getGroupDirectory().resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
+    }
+
+    private Path getTermFile() {
+        return getSegmentDirectory().resolve("raft-meta");
     }
 
     private Path getConfigurationFile() {

@@ -1,7 +1,5 @@
 package io.sentinelsync.raft;
 
-import io.sentinelsync.core.CoreError;
-import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,13 +9,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.LogProtoUtils;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,47 +35,58 @@ final class LogInspector {
 
     private final LogDirectory directory;
     private final long stateIndex;
+    private final Predicate<List<Member>> isReplaceable;
     private long firstIndex;
     private EntryId lastEntry = EntryId.NONE;
     private @Nullable EntryId appliedEntry;
-    private List<Member> voters = List.of();
     private boolean hasData;
-    private long validSegmentBytes;
 
-    private LogInspector(LogDirectory directory, long stateIndex) {
+    /** The configuration entries of the log and of the configuration file, by index. */
+    private final NavigableMap<Long, LogEntryProto> configurations = new TreeMap<>();
+
+    private boolean isConfigurationFileDamaged;
+
+    private LogInspector(LogDirectory directory, long stateIndex, Predicate<List<Member>> isReplaceable) {
         this.directory = directory;
         this.stateIndex = stateIndex;
+        this.isReplaceable = isReplaceable;
     }
 
     /**
-     * Returns the directory's content. Damage beyond a torn tail empties the directory if {@code replaceable}, because
-     * other members hold the log, and is otherwise thrown.
+     * Returns the directory's content. Damage beyond a torn tail empties the directory if {@code isReplaceable} accepts the
+     * latest voters that could be read, and is otherwise thrown. An I/O error is always thrown, because it proves no damage.
      */
     static Summary inspectLog(
-            LogDirectory directory, LogStateMachine stateMachine, long stateIndex, boolean replaceable)
+            LogDirectory directory,
+            LogStateMachine stateMachine,
+            long stateIndex,
+            Predicate<List<Member>> isReplaceable)
             throws IOException {
-        for (Path segment : directory.listSegments().values()) {
-            // Ratis's reader reports a file that it cannot open, for example for lack of permission, as a torn one.
-            FileChannel.open(segment, StandardOpenOption.READ, StandardOpenOption.WRITE)
-                    .close();
-        }
-        var inspector = new LogInspector(directory, stateIndex);
+        directory.checkUnlocked();
+        var inspector = new LogInspector(directory, stateIndex, isReplaceable);
         try {
             return inspector.readSummary(stateMachine);
-        } catch (IOException | IllegalStateException | ServiceException e) {
-            if (ServiceException.hasCode(e, CoreError.UNKNOWN_FORMAT_VERSION)
-                    || !(replaceable || inspector.voters.size() > 1)) {
+        } catch (DamagedFileException e) {
+            if (!isReplaceable.test(inspector.listVoters())) {
                 throw e;
             }
-            LOG.warn("Discarding the damaged log in {}; it will be copied from the other members", directory, e);
+            LOG.warn(
+                    "Discarding the damaged log in {}; it will be copied from the other members, or rebuilt",
+                    directory,
+                    e);
             directory.discardLog();
             stateMachine.reset();
-            return new LogInspector(directory, 0).readSummary(stateMachine);
+            return new LogInspector(directory, 0, isReplaceable).readSummary(stateMachine);
         }
     }
 
     private Summary readSummary(LogStateMachine stateMachine) throws IOException {
-        directory.readConfiguration().ifPresent(this::recordConfiguration);
+        long term = directory.readTerm();
+        try {
+            directory.readConfiguration().ifPresent(entry -> configurations.put(entry.getIndex(), entry));
+        } catch (DamagedFileException e) {
+            isConfigurationFileDamaged = true;
+        }
         LogDirectory.Manifest manifest = directory.loadManifest();
         NavigableMap<Long, Path> segments = directory.listSegments();
         lastEntry = manifest.snapshotEntry();
@@ -93,56 +98,87 @@ final class LogInspector {
         for (Map.Entry<Long, Path> segment : segments.entrySet()) {
             long startIndex = segment.getKey();
             if (startIndex != firstIndex && startIndex != lastEntry.index() + 1) {
-                throw new IOException("%s does not continue index=%d".formatted(segment.getValue(), lastEntry.index()));
+                throw new DamagedFileException(segment.getValue(), "it does not continue index=" + lastEntry.index());
             }
             readSegment(segment.getValue(), startIndex, startIndex == segments.lastKey());
         }
         if (appliedEntry == null) {
             if (firstIndex > 0) {
-                throw new IOException("The state at index=%d is outside the log's range %d to %d"
-                        .formatted(stateIndex, firstIndex, lastEntry.index()));
+                throw new DamagedFileException(
+                        directory.getStorageDirectory(),
+                        "the state at index=%d is outside the log's range %d to %d"
+                                .formatted(stateIndex, firstIndex, lastEntry.index()));
             }
             stateMachine.reset();
             appliedEntry = EntryId.NONE;
         }
+        if (isConfigurationFileDamaged) {
+            repairConfigurationFile(appliedEntry.index());
+        }
         return new Summary(
-                Math.max(directory.readTerm(), lastEntry.term()), firstIndex, lastEntry, appliedEntry, voters, hasData);
+                Math.max(term, lastEntry.term()), firstIndex, lastEntry, appliedEntry, listVoters(), hasData);
+    }
+
+    /** After a failed write of the file, its entry is still in the log, and Ratis writes it again when it applies that entry. */
+    private void repairConfigurationFile(long appliedIndex) throws IOException {
+        if (configurations.isEmpty() && !lastEntry.equals(EntryId.NONE)) {
+            throw new DamagedFileException(
+                    directory.getStorageDirectory(), "neither raft-meta.conf nor the log has a valid configuration");
+        }
+        LOG.warn("Restoring the damaged raft-meta.conf in {} from the log", directory);
+        Map.Entry<Long, LogEntryProto> applied = configurations.floorEntry(appliedIndex);
+        if (applied == null) {
+            directory.deleteConfiguration();
+        } else {
+            directory.writeConfiguration(applied.getValue());
+        }
     }
 
     private void readSegment(Path file, long startIndex, boolean isLast) throws IOException {
-        LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
-        validSegmentBytes = SegmentedRaftLogFormat.getHeaderLength();
-        if (segment != null) {
-            CorruptionPolicy policy = isLast ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION;
-            LogSegment.readSegmentFile(
-                    file.toFile(),
-                    segment.getStartEnd(),
-                    RatisSettings.MAX_RECORD_SIZE,
-                    policy,
-                    null,
-                    this::recordEntry);
+        var parser = new SegmentParser(Files.readAllBytes(file));
+        long nextIndex = startIndex;
+        for (LogEntryProto entry = parser.readRecord(); entry != null; entry = parser.readRecord()) {
+            if (entry.getIndex() != nextIndex) {
+                throw new DamagedFileException(
+                        file, "expected index=%d, found index=%d".formatted(nextIndex, entry.getIndex()));
+            }
+            recordEntry(entry);
+            nextIndex++;
+        }
+        boolean isDamaged = switch (parser.classifyTail()) {
+            case EMPTY -> false;
+            case INCOMPLETE_RECORD -> !isLast;
+            // An entry is synced before it is applied, so no power loss explains zeros in an applied one.
+            case UNWRITTEN_SECTOR -> !isLast || (nextIndex <= stateIndex && !isReplaceable.test(listVoters()));
+            case DAMAGED -> true;
+        };
+        if (isDamaged) {
+            throw new DamagedFileException(
+                    file,
+                    "the record with index=%d at offset=%d is invalid"
+                            .formatted(nextIndex, parser.getValidByteCount()));
         }
         if (!isLast) {
             return;
         }
-        if (lastEntry.index() < startIndex) {
+        if (nextIndex == startIndex) {
             Files.deleteIfExists(file);
             return;
         }
         // A cut entry may have been acknowledged; the restart rule covers that, as it covers any old disk. The force
         // makes entries durable that a killed process wrote but did not sync.
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.truncate(validSegmentBytes).force(true);
+            channel.truncate(parser.getValidByteCount()).force(true);
         }
         Files.move(file, file.resolveSibling("log_inprogress_" + startIndex), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private void recordEntry(LogEntryProto entry) {
-        int size = entry.getSerializedSize();
-        validSegmentBytes += CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
+    private void recordEntry(LogEntryProto entry) throws IOException {
         lastEntry = new EntryId(entry.getTerm(), entry.getIndex());
         if (entry.hasConfigurationEntry()) {
-            recordConfiguration(entry);
+            // The copy does not keep the segment's content on the heap.
+            LogEntryProto stored = configurations.put(entry.getIndex(), LogEntryProto.parseFrom(entry.toByteArray()));
+            isConfigurationFileDamaged |= stored != null && !stored.equals(entry);
             return;
         }
         hasData = true;
@@ -151,7 +187,9 @@ final class LogInspector {
         }
     }
 
-    private void recordConfiguration(LogEntryProto entry) {
-        voters = RatisPeers.toMembers(LogProtoUtils.toRaftConfiguration(entry).getAllPeers());
+    private List<Member> listVoters() {
+        return configurations.isEmpty()
+                ? List.of()
+                : RatisPeers.listVoters(configurations.lastEntry().getValue());
     }
 }

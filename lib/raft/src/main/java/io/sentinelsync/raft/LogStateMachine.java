@@ -69,6 +69,14 @@ public interface LogStateMachine {
         return true;
     }
 
+    /**
+     * Returns true if the owner rebuilds a group that is {@link ReplicatedLog#isLost}. A sole voter then discards a damaged
+     * log; otherwise it keeps the log and refuses to open it.
+     */
+    default boolean isRebuildable() {
+        return false;
+    }
+
     /** Returns how much log the disk can keep for other members that are behind. */
     default long getLogShareBytes() {
         return Long.MAX_VALUE;

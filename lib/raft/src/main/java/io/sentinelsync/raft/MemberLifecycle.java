@@ -161,10 +161,18 @@ final class MemberLifecycle {
     }
 
     private void inspectLog() throws IOException {
-        summary = LogInspector.inspectLog(directory, group.getStateMachine(), stateIndex, expectedVoters.size() > 1);
+        summary = LogInspector.inspectLog(directory, group.getStateMachine(), stateIndex, this::isReplaceable);
         if (summary.appliedEntry().equals(EntryId.NONE)) {
             stateIndex = 0;
         }
+    }
+
+    /** The expected voters can include a joining member that has no log yet, so the stored ones take precedence. */
+    private boolean isReplaceable(List<Member> storedVoters) {
+        List<Member> voters = storedVoters.isEmpty() ? expectedVoters : storedVoters;
+        // An empty founder would found the group again under the same ID, instead of reporting its loss.
+        return voters.stream().anyMatch(voter -> !voter.id().equals(self.id()))
+                || (group.getStateMachine().isRebuildable() && !founding);
     }
 
     private void startServer(List<Member> initialVoters, boolean campaignsFirst) throws IOException {

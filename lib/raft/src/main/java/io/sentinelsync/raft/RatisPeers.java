@@ -5,8 +5,10 @@ import io.sentinelsync.core.NodeId;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 
 /** Conversions between members and Ratis peers. */
 final class RatisPeers {
@@ -27,6 +29,11 @@ final class RatisPeers {
 
     static Member toMember(RaftPeer peer) {
         return new Member(new NodeId(peer.getId().toString()), Address.parse(peer.getAddress()));
+    }
+
+    /** Returns the voters of {@code configuration}, both halves of a joint one included. */
+    static List<Member> listVoters(LogEntryProto configuration) {
+        return toMembers(LogProtoUtils.toRaftConfiguration(configuration).getAllPeers());
     }
 
     static List<Member> toMembers(Collection<RaftPeer> peers) {

@@ -1,14 +1,10 @@
 package io.sentinelsync.raft;
 
-import io.sentinelsync.core.BinaryReader;
-import io.sentinelsync.core.BinaryWriter;
-import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.DurableFiles;
 import io.sentinelsync.core.FailureTimeouts;
-import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,10 +12,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores a member's {@link TermGaps} until its group is verified, and compares those of all members. Thread-safe. */
 final class RecoveryEvidence {
-    private static final int FORMAT_VERSION = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryEvidence.class);
     private static final Duration PROBE_TIMEOUT = FailureTimeouts.scaleMillis(1000);
 
     private final GroupContext group;
@@ -32,10 +30,13 @@ final class RecoveryEvidence {
     }
 
     void loadGaps() throws IOException {
-        if (Files.exists(file)) {
-            var reader = new BinaryReader(Bytes.wrap(Files.readAllBytes(file)))
-                    .checkVersion("term gaps " + file, FORMAT_VERSION);
-            gaps = Json.decode(reader.readRemaining(), TermGaps.class);
+        try {
+            gaps = ChecksummedJsonFile.readValue(file, "term gaps", TermGaps.class);
+        } catch (NoSuchFileException e) {
+            gaps = TermGaps.NONE;
+        } catch (DamagedFileException e) {
+            LOG.warn("The recovery evidence of {} counts as incomplete: {}", group, e.getMessage());
+            gaps = new TermGaps(List.of(), List.of(), true);
         }
     }
 
@@ -94,12 +95,7 @@ final class RecoveryEvidence {
             if (updated.equals(TermGaps.NONE)) {
                 Files.deleteIfExists(file);
             } else if (!updated.equals(gaps)) {
-                DurableFiles.writeFile(
-                        file,
-                        new BinaryWriter()
-                                .writeByte(FORMAT_VERSION)
-                                .writeRaw(Json.encode(updated))
-                                .toBytes());
+                ChecksummedJsonFile.writeValue(file, updated);
             }
         } catch (IOException e) {
             group.reportFatalError(e);

@@ -26,6 +26,7 @@ public final class ListStateMachine implements LogStateMachine {
     final List<String> leadershipEvents = new CopyOnWriteArrayList<>();
     volatile long purgeHold = Long.MAX_VALUE;
     volatile boolean failsApply;
+    volatile boolean isRebuildable;
     volatile boolean canLead = true;
     final List<Long> announcedHashes = Collections.synchronizedList(new ArrayList<>());
     volatile BiConsumer<Long, Bytes> commitListener = (entryIndex, entry) -> {};
@@ -99,6 +100,11 @@ public final class ListStateMachine implements LogStateMachine {
     public void reset() throws IOException {
         Files.deleteIfExists(file);
         loadState();
+    }
+
+    @Override
+    public boolean isRebuildable() {
+        return isRebuildable;
     }
 
     @Override

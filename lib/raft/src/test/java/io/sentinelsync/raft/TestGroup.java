@@ -40,6 +40,9 @@ final class TestGroup implements AutoCloseable {
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     final List<Long> acknowledgedHashes = new ArrayList<>();
 
+    /** Whether nodes start like the members of a stream that has had a leader: rebuildable, and not as founders. */
+    boolean isEstablishedStream;
+
     private final long groupId = ThreadLocalRandom.current().nextLong(1L << 48);
     private final Path directory;
     private final int founderCount;
@@ -78,9 +81,17 @@ final class TestGroup implements AutoCloseable {
             RaftHost host = RaftHost.start(member.id(), getDirectory(index).resolve("raft"), rpc, fatalErrors::add);
             var state = new ListStateMachine(getDirectory(index).resolve("state"));
             state.commitListener = commitListener;
+            state.isRebuildable = isEstablishedStream;
             ((RatisHost) host).registerHandlers(network.createRegistry(member.id(), rpc));
-            ReplicatedLog log = host.openLog(groupId, members.subList(0, founderCount), index < founderCount, state);
-            nodes.put(index, new Node(rpc, host, log, state));
+            try {
+                ReplicatedLog log = host.openLog(
+                        groupId, members.subList(0, founderCount), index < founderCount && !isEstablishedStream, state);
+                nodes.put(index, new Node(rpc, host, log, state));
+            } catch (RuntimeException e) {
+                rpc.close();
+                host.close();
+                throw e;
+            }
         }
     }
 

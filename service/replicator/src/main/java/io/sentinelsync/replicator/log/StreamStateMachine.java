@@ -141,6 +141,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     }
 
     @Override
+    public boolean isRebuildable() {
+        return true;
+    }
+
+    @Override
     public boolean hasDiskSpace() {
         return owner.hasDiskSpace();
     }
