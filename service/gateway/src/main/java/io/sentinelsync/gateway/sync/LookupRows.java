@@ -22,17 +22,22 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a lookup bucket, or changes to them: a removed row stays as a tombstone until {@link #mergeOlder}. */
 public final class LookupRows {
     static final int MAX_ROW_COUNT = 100_000;
+
+    /** A history can add rows before it removes others. If it removes over half of them, storage sweeps the bucket. */
+    private static final int MAX_REPLAYED_ROW_COUNT = 2 * MAX_ROW_COUNT;
+
     private static final int PAGE_BYTES = 1 << 20;
 
     private final Map<Bytes, @Nullable Bytes> rows = new LinkedHashMap<>(2);
     private boolean isComplete;
+    private boolean isTruncated;
     private long lastReadOpId;
 
     LookupRows(boolean isComplete) {
         this.isComplete = isComplete;
     }
 
-    /** Reads each of {@code buckets} at {@code point}. The read of a bucket stops once it exceeds MAX_ROW_COUNT. */
+    /** Reads each of {@code buckets} at {@code point}. The read of a bucket stops once it exceeds MAX_REPLAYED_ROW_COUNT. */
     public static CompletableFuture<Map<String, LookupRows>> readBuckets(
             BucketReader storage, ReadPoint point, List<String> buckets) {
         Map<String, LookupRows> result = Maps.toMap(buckets, bucket -> new LookupRows(true));
@@ -54,7 +59,7 @@ public final class LookupRows {
                 LookupRows bucketRows = requireNonNull(result.get(page.bucket()));
                 page.operations().forEach(bucketRows::applyOperation);
                 bucketRows.lastReadOpId = page.nextAfter();
-                if (page.hasMore() && !bucketRows.exceedsLimit()) {
+                if (page.hasMore() && !bucketRows.isTruncated) {
                     nextRanges.add(page.getNextRange());
                 }
             }
@@ -72,12 +77,13 @@ public final class LookupRows {
     }
 
     boolean exceedsLimit() {
-        return rows.size() > MAX_ROW_COUNT;
+        return isTruncated || rows.size() > MAX_ROW_COUNT;
     }
 
-    /** Does nothing once the limit is exceeded, so that rows which were truncated are never used. */
+    /** Once an operation has been dropped, the rows exceed the limit for good, so that they are never used. */
     void applyOperation(Operation operation) {
-        if (exceedsLimit()) {
+        isTruncated |= rows.size() > MAX_REPLAYED_ROW_COUNT;
+        if (isTruncated) {
             return;
         }
         // Copies, because a view would keep a whole feed message or page reachable.
@@ -98,7 +104,7 @@ public final class LookupRows {
 
     /** Completes these changes with the rows that preceded them. */
     void mergeOlder(LookupRows older) {
-        boolean isTruncated = exceedsLimit() || older.exceedsLimit();
+        isTruncated |= older.isTruncated;
         older.rows.forEach((key, data) -> {
             if (!rows.containsKey(key)) {
                 rows.put(key, data);

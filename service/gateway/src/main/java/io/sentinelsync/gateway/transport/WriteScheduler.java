@@ -14,11 +14,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class WriteScheduler extends EventLoopWork {
     private static final int MAX_CONCURRENT_ENCODINGS = 4;
 
+    /** One user with many devices can keep the queue of confirmations from ever becoming empty. */
+    private static final int MAX_CONSECUTIVE_CONFIRMATIONS = 4;
+
     private final Queue<StreamConnection> confirmationQueue = new ConcurrentLinkedQueue<>();
     private final Queue<StreamConnection> otherQueue = new ConcurrentLinkedQueue<>();
     private final Set<StreamConnection> encodingQueue = new LinkedHashSet<>();
     private final BinaryWriter buffer = new BinaryWriter();
     private int encodingCount;
+    private int consecutiveConfirmationCount;
 
     WriteScheduler(EventLoop loop) {
         super(loop);
@@ -68,9 +72,12 @@ final class WriteScheduler extends EventLoopWork {
     }
 
     private StreamConnection takeConnection() {
-        if (!confirmationQueue.isEmpty()) {
+        boolean hasOtherWork = !otherQueue.isEmpty() || canResumeEncoding();
+        if (!confirmationQueue.isEmpty()
+                && (!hasOtherWork || consecutiveConfirmationCount++ < MAX_CONSECUTIVE_CONFIRMATIONS)) {
             return confirmationQueue.remove();
         }
+        consecutiveConfirmationCount = 0;
         if (!canResumeEncoding()) {
             return otherQueue.remove();
         }

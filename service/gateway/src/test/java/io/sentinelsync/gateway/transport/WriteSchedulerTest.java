@@ -43,6 +43,18 @@ class WriteSchedulerTest {
             IntStream.range(0, CONNECTION_COUNT).mapToObj(Connection::new).toList();
 
     @Test
+    void writesOtherLinesWhileConfirmationsRemain() {
+        connections.get(0).sendLines(createLines(1), Priority.LIVE);
+        connections
+                .subList(1, CONNECTION_COUNT)
+                .forEach(connection -> connection.sendLines(createLines(1), Priority.CONFIRMATION));
+        runAllTasks();
+
+        assertThat(writeOrder).hasSize(CONNECTION_COUNT);
+        assertThat(writeOrder.indexOf(0)).isBetween(1, 8);
+    }
+
+    @Test
     void writesExpeditedLinesBeforeFanOut() {
         connections.forEach(connection -> connection.sendLines(createLines(1), Priority.LIVE));
         connections.get(40).expediteLines();

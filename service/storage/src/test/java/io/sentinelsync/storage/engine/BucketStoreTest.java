@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketStoreTest {
     private static final String BUCKET = "jobs[\"u1\"]";
@@ -149,6 +150,20 @@ class BucketStoreTest {
 
         assertThat(countKeys(store.getDatabase(), Families.HISTORY)).isZero();
         assertThat(syncClient(client)).containsExactly(Operation.Kind.CLEAR, Operation.Kind.PUT, Operation.Kind.MOVE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Storage cannot tell this client from one that lacks an expired REMOVE",
+            withExceptions = AssertionError.class)
+    void downloadBelowResumeFloorKeepsItsProgressAcrossAReconnect() {
+        IntStream.range(0, 10_000).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+        long checkpointId = publishCheckpoint();
+        compactStore(checkpointId, checkpointId);
+        long reportedOpId = readPage(new BucketRange(BUCKET, 0), checkpointId).nextAfter();
+
+        assertThat(readPage(new BucketRange(BUCKET, reportedOpId), checkpointId).nextAfter())
+                .isGreaterThan(reportedOpId);
     }
 
     @Test
