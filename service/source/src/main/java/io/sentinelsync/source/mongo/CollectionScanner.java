@@ -156,9 +156,11 @@ final class CollectionScanner {
                 return page;
             }
         }
-        return readMatches(
-                createFind(streamId, filtered, limit).append("collation", BsonDocument.parse("{locale: 'simple'}")),
-                limit);
+        // On a clustered collection, MongoDB can omit a sort on _id alone and return the default collation's order.
+        BsonDocument find = createFind(streamId, filtered, limit)
+                .append("sort", BsonDocument.parse("{_id: 1, _unused: 1}"))
+                .append("collation", BsonDocument.parse("{locale: 'simple'}"));
+        return readMatches(find, limit);
     }
 
     private BsonDocument createFind(StreamId streamId, BsonDocument query, int limit) {

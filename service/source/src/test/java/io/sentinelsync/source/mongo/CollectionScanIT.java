@@ -157,6 +157,21 @@ class CollectionScanIT extends MongoSourceFixture {
         assertThat(scanKeys(rangeCount, chunkSize, "{}")).isEqualTo(keys);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,1", "1,2", "1,1000", "4,2"})
+    void scansCompoundKeysOfClusteredCollatedCollectionInBinaryOrder(int rangeCount, int chunkSize) {
+        runCommand("""
+                {create: 'orders', clusteredIndex: {key: {_id: 1}, unique: true}, collation: {locale: 'en', strength: 2}}
+                """);
+        List<BsonValue> ids = BsonArray.parse("""
+                [1, 'Z', 'a', {k: 1}, {k: 1, t: 'Z'}, {k: 1, t: 'a'}, {k: 1, t: 'b'}, {k: 2}, {k: 'Z'}, {k: 'a'}, {k: 'b'}]
+                """);
+        insertIds(ids.size(), ids::get);
+
+        assertThat(scanKeys(rangeCount, chunkSize, "{}"))
+                .isEqualTo(ids.stream().map(DocumentKey::fromBsonValue).toList());
+    }
+
     /** 28799 is the error of a random cursor that keeps returning the same documents, and 50 that of maxTimeMS. */
     @ParameterizedTest
     @CsvSource({"number, 28799", "objectId, 50", "text, 28799", "uuid, 50"})
