@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param rowFilter returns false only for a document, given with its collection, that yields no row and is not rejected
  */
 public record StreamFilter(StreamId streamId, CollectionFilter collections, BiPredicate<String, Bytes> rowFilter) {
-    /** Returns {@code event} as the stream receives it, or null. An excluded document loses its body, like a deleted one. */
+    /**
+     * Returns {@code event} as the stream receives it, or null. An excluded document loses its body, like a deleted one.
+     * An insert stays whole: it reveals a truncation if the stream has its key, and no event type encodes it without a body.
+     */
     @Nullable
     ChangeEvent filterEvent(ChangeEvent event) {
         if (event instanceof DocumentChange change) {
@@ -23,7 +26,7 @@ public record StreamFilter(StreamId streamId, CollectionFilter collections, BiPr
                 return null;
             }
             Bytes document = change.document();
-            return document == null || rowFilter.test(change.collection(), document)
+            return document == null || change.isInsert() || rowFilter.test(change.collection(), document)
                     ? event
                     : new DocumentChange(change.collection(), change.key(), null);
         }
