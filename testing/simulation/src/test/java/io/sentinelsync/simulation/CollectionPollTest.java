@@ -8,6 +8,7 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +84,40 @@ class CollectionPollTest extends ScenarioTestBase {
         assertThat(source.scannedCollections).isEmpty();
         source.postImageTimeout = null;
         assertResnapshotsOnce(ReplicatorError.CHANGE_STREAM_INVALIDATED);
+    }
+
+    /** Only a poll enables post-images, or reports why it cannot. */
+    @Test
+    void pollsWhileUpdatesWithoutPostImagesAreMoreFrequentThanBarriers() {
+        simulation.fetchBytes = 1 << 20;
+        source.hasSilentChanges = false;
+        source.postImageTimeout = new SourceException(SourceError.POST_IMAGES_PENDING, "The collection is locked.");
+
+        for (int count = 0; count < STALL_TIME.toMillis(); count++) {
+            source.putWithoutPostImage(ORDERS, count % DOCUMENT_COUNT, SECOND_OWNER);
+            loop.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(findStall()).extracting(Reason::code).isEqualTo(SourceError.POST_IMAGES_PENDING.name());
+        source.postImageTimeout = null;
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void completesNoSnapshotWithListingThatPrecedesRename() {
+        source.hasSilentChanges = false;
+        source.moveCollection(ORDERS, null, true);
+        simulation.runUntil(() -> stream.getProgress().state() == StreamState.RESNAPSHOTTING);
+        // Each listing lacks a collection whose event can reach the stream before that listing does.
+        var renameCount = new AtomicInteger();
+        source.beforePoll = () -> loop.scheduleTask(Duration.ZERO, () -> {
+            if (renameCount.incrementAndGet() < 100 && renameCount.get() % 2 == 0) {
+                source.putWithoutPostImage("parts" + renameCount, 0, FIRST_OWNER);
+            }
+        });
+
+        simulation.runUntil(() -> renameCount.get() >= 100);
+        simulation.awaitConvergence();
     }
 
     private boolean isRequestAnswered() {

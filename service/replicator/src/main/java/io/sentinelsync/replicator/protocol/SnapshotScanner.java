@@ -34,7 +34,7 @@ final class SnapshotScanner {
 
     private static final long NO_BARRIER = Long.MAX_VALUE;
 
-    /** {@code isFinal} is true if no range was pending when the poll was requested. */
+    /** {@code isFinal} is true if no range was pending when the poll was requested, and it follows every discontinuity. */
     private record PendingPoll(long id, SentinelId lowWatermark, boolean isFinal) {}
 
     private final Sequencer sequencer;
@@ -56,6 +56,7 @@ final class SnapshotScanner {
     private @Nullable PendingPoll pendingPoll;
     private long nextPollNanos;
     private long pollBarrierIndex;
+    private long finalPollBarrierIndex;
     private long completionBarrierIndex = NO_BARRIER;
     private Set<String> replacedCollections = Set.of();
 
@@ -106,7 +107,12 @@ final class SnapshotScanner {
             catalog.markIndexed(range.collection());
             hasLostProgress = true;
         }
-        restartPoll(nowNanos);
+        if (hasLostProgress || sequencer.getState() == StreamState.STREAMING) {
+            restartPoll(nowNanos);
+        } else {
+            // Updates without post-images can be more frequent than barriers, and only a poll enables post-images.
+            postponeCompletion();
+        }
         isPlanChanged |= hasLostProgress;
         replacedCollections = Set.of();
         return hasLostProgress;
@@ -142,6 +148,15 @@ final class SnapshotScanner {
         pollBarrierIndex = barriers.requestBarrier();
     }
 
+    /** Lets polls continue, but only one that follows the event that was just applied can complete the snapshot. */
+    private void postponeCompletion() {
+        if (pendingPoll != null) {
+            pendingPoll = new PendingPoll(pendingPoll.id(), pendingPoll.lowWatermark(), false);
+        }
+        completionBarrierIndex = NO_BARRIER;
+        finalPollBarrierIndex = barriers.requestBarrier();
+    }
+
     void observeChange(EvaluatedDocument document) {
         if (document.indexRecord() != null) {
             catalog.markIndexed(document.collection());
@@ -171,7 +186,8 @@ final class SnapshotScanner {
                 && nowNanos - nextPollNanos >= 0
                 && pollHealth.isRetryDue(nowNanos)
                 && barriers.isObserved(pollBarrierIndex)) {
-            pendingPoll = new PendingPoll(++lastPollId, lastSentinel, ranges.getCount() == 0);
+            boolean isFinal = ranges.getCount() == 0 && barriers.isObserved(finalPollBarrierIndex);
+            pendingPoll = new PendingPoll(++lastPollId, lastSentinel, isFinal);
             pollHealth.recordRequest(nowNanos);
             effects.pollCollections(lastPollId, catalog.getIdentities().keySet());
         }
