@@ -61,6 +61,9 @@ final class ModelSource {
         boolean isSentinelWrite;
         ChangeEvent dataEvent;
 
+        /** How long each cursor needs to deliver the commit's event. */
+        Duration deliveryTime = Duration.ZERO;
+
         ModelDocument findDocument(String collection, int id) {
             StoredCollection stored = collections.get(collection);
             return stored == null ? null : stored.documents().get(id);
@@ -73,6 +76,8 @@ final class ModelSource {
         private final CollectionFilter filter;
         private int nextIndex;
         private boolean isClosed;
+        private Commit pendingCommit;
+        private long pendingSinceNanos;
 
         /** The number of further document events after which the cursor delivers one twice, or negative for never. */
         int eventsUntilRedelivery = -1;
@@ -120,7 +125,13 @@ final class ModelSource {
         private boolean isDeliverable() {
             Commit next = log.get(nextIndex);
             boolean isLastBump = next.isSentinelWrite && Objects.equals(next.sentinel, getLastCommit().sentinel);
-            return loop.getNanos() - next.nanos >= lag.toNanos() && !(lagsByOneBump && isLastBump);
+            if (!next.equals(pendingCommit)) {
+                pendingCommit = next;
+                pendingSinceNanos = loop.getNanos();
+            }
+            return loop.getNanos() - pendingSinceNanos >= next.deliveryTime.toNanos()
+                    && loop.getNanos() - next.nanos >= lag.toNanos()
+                    && !(lagsByOneBump && isLastBump);
         }
 
         void closeCursor() {

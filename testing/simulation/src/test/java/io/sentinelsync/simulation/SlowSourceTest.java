@@ -2,6 +2,7 @@ package io.sentinelsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.sentinel.SentinelDocument;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +61,30 @@ class SlowSourceTest extends ScenarioTestBase {
     }
 
     @Test
+    void readersPassSlowEventAlthoughEachCursorRepeatsSentinelEvent() {
+        writeSlowEvent(Duration.ofSeconds(5));
+        long counter = ((SentinelDocument) SentinelDocument.parse(source.getLastCommit().sentinel)).counter();
+        writeFor(Duration.ofSeconds(30));
+
+        assertThat(spools).allMatch(spool -> spool.getStatus().lastCounter() > counter);
+        assertAppliedEveryWriteOnce();
+    }
+
+    /** The silence has raised the streams' timeouts to 24 s. */
+    @Test
+    void reopensFailedOwnCursorWithoutAwaitingRaisedTimeoutOnSpools() {
+        spools.forEach(spool -> spool.setLag(Duration.ofHours(1)));
+        source.holdsCursors = true;
+        writeFor(Duration.ofSeconds(35));
+        source.holdsCursors = false;
+        source.closeCursors();
+        long nonce = stream.requestCheckpoint();
+        writeFor(Duration.ofSeconds(12));
+
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
+    }
+
+    @Test
     void replacesReadersThatDeliverNothing() {
         source.holdsCursors = true;
         writeFor(Duration.ofSeconds(13));
@@ -100,6 +125,11 @@ class SlowSourceTest extends ScenarioTestBase {
             // A round trip of the model network takes up to 800 ms, and a reader must not miss a whole burst.
             writeFor(Duration.ofSeconds(1));
         }
+    }
+
+    private void writeSlowEvent(Duration deliveryTime) {
+        source.putDocument(ORDERS, writeCount++ % DOCUMENT_COUNT, FIRST_OWNER, false);
+        source.getLastCommit().deliveryTime = deliveryTime;
     }
 
     private void writeFor(Duration duration) {

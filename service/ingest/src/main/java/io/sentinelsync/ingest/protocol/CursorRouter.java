@@ -93,11 +93,12 @@ public final class CursorRouter {
             return openDirectCursor(start);
         }
         boolean isSilent = previous != null && previous.getSilenceNanos() >= SILENCE_NANOS;
+        boolean followsDirectCursor = previous == null && openIndex > 1;
         return source.checkCollections(filter)
                 .thenCompose(unused -> findSpoolStart(position, isSilent))
                 .thenCompose(first -> first.isEmpty()
                         ? openDirectCursor(start)
-                        : completedFuture(createSpoolCursor(first.get(), openIndex, isSilent)));
+                        : completedFuture(createSpoolCursor(first.get(), openIndex, isSilent || followsDirectCursor)));
     }
 
     /**
@@ -194,7 +195,7 @@ public final class CursorRouter {
         return spools;
     }
 
-    private synchronized AsyncCursor createSpoolCursor(SentinelId start, long openIndex, boolean isSilent) {
+    private synchronized AsyncCursor createSpoolCursor(SentinelId start, long openIndex, boolean failsIfSilent) {
         List<NodeId> spools = listUnrejectedSpools();
         if (spools.isEmpty() || openIndex != openCount) {
             throw new ServiceException(SpoolError.CURSOR_REROUTED, "The placement or the stream's cursor has changed.");
@@ -203,7 +204,7 @@ public final class CursorRouter {
         NodeId firstChoice =
                 spools.get(Math.floorMod(streamId.value(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
         var cursor = new SpoolCursor(rulesId, start, firstChoice, rejectedSpools, environment);
-        if (isSilent) {
+        if (failsIfSilent) {
             // The stream's own timeout doubles, so it can expire long after the last reader has become stuck.
             environment.scheduleTask(SILENCE_NANOS * 5 / 4, () -> cursor.failIfSilent(SILENCE_NANOS));
         }

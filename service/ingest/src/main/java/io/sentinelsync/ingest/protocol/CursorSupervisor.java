@@ -2,6 +2,7 @@ package io.sentinelsync.ingest.protocol;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Comparators;
 import io.sentinelsync.core.Backoff;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -12,6 +13,9 @@ public final class CursorSupervisor {
     private static final Backoff RETRY_BACKOFF =
             Backoff.createLinear(Duration.ZERO, Duration.ofMillis(25), Duration.ofMillis(250));
     private static final long MISCONFIGURED_RETRY_NANOS = SECONDS.toNanos(2);
+
+    /** Exceeds the longest read timeout of the source's cursors, 256 s. */
+    private static final Duration MAX_TIMEOUT = Duration.ofSeconds(300);
 
     private enum State {
         CLOSED,
@@ -37,7 +41,7 @@ public final class CursorSupervisor {
         this.opener = opener;
         this.closer = closer;
         timeout = Duration.ofNanos(stallTimeoutNanos / 2);
-        timeoutBackoff = Backoff.createExponential(timeout, 2, timeout.multipliedBy(32));
+        timeoutBackoff = Backoff.createExponential(timeout, 2, Comparators.max(timeout, MAX_TIMEOUT));
         reopenAtNanos = nowNanos;
     }
 
@@ -82,7 +86,7 @@ public final class CursorSupervisor {
         activeAtNanos = nowNanos;
     }
 
-    /** Records that the caller accepted a new sentinel event, or was not waiting for one. */
+    /** Records that the caller accepted a new sentinel event. One that a reopened cursor repeats does not count. */
     public void markProgress() {
         timeout = timeoutBackoff.initial();
         retryDelay = RETRY_BACKOFF.initial();

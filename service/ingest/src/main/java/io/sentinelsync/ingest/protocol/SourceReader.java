@@ -242,10 +242,10 @@ public final class SourceReader {
         supervisor.markActive(nowNanos);
         long previousCounter = getCounter();
         if (requireNonNull(recorder).recordEvents(batch.events(), nowNanos)) {
-            supervisor.markProgress();
             expectSentinel(nowNanos + settings.keepaliveInterval().toNanos() * 5 / 4);
         }
         if (getCounter() != previousCounter) {
+            supervisor.markProgress();
             resetLiveness(sentinelDueNanos);
             return;
         }

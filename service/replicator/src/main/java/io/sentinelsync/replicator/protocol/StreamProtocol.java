@@ -486,7 +486,7 @@ public final class StreamProtocol {
     private void superviseCursor(long nowNanos) {
         if (suspension != null || !hasAppendCapacity() || (cursor.isOpen() && !barriers.isOutstanding())) {
             cursor.markActive(nowNanos);
-            markProgress(nowNanos);
+            contact.markProgress(nowNanos);
         }
         if (suspension != null) {
             cursor.closeCursor(nowNanos);

@@ -9,13 +9,16 @@ import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.bson.BsonNumber;
 import org.jspecify.annotations.Nullable;
 
 /** A change stream read with raw getMore commands. It owns its reader. */
@@ -115,8 +118,11 @@ final class MongoChangeCursor implements ChangeCursor {
             if (event != null) {
                 events.add(event);
             }
-            if (event instanceof SentinelChange sentinel && sentinel.document() != null) {
-                timeout.recordSentinel(sentinel.document().computeHash(), System.nanoTime());
+            if (event instanceof SentinelChange sentinel
+                    && sentinel.document() != null
+                    && RawBson.wrapDocument(sentinel.document()).get(SentinelStore.COUNTER_FIELD)
+                            instanceof BsonNumber counter) {
+                timeout.recordSentinel(counter.longValue(), System.nanoTime());
             } else if (event instanceof Discontinuity discontinuity && discontinuity.endsCursor()) {
                 failure = new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, discontinuity.reason());
                 break;

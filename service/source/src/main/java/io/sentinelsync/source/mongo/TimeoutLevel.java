@@ -28,10 +28,10 @@ final class TimeoutLevel {
     private long resetAtNanos;
 
     @GuardedBy("this")
-    private long sentinelHash;
+    private long lastCounter;
 
     @GuardedBy("this")
-    private long sentinelHashAtTimeout;
+    private long counterAtTimeout;
 
     TimeoutLevel(Duration baseTimeout, int minLevel) {
         this.baseTimeout = baseTimeout;
@@ -50,15 +50,14 @@ final class TimeoutLevel {
 
     /**
      * Records a timeout on a server that still answers heartbeats. It is attributed to a frozen socket unless it
-     * repeats after the same sentinel event, as the timeout of a slow event does.
+     * repeats before a later sentinel event, as the timeout of a slow event does.
      */
     synchronized void recordTimeout(long nowNanos) {
-        if (hasTimedOut && sentinelHash == sentinelHashAtTimeout) {
+        if (hasTimedOut && lastCounter <= counterAtTimeout) {
             timeout = backoff.computeNext(timeout);
         }
         hasTimedOut = true;
-        sentinelHashAtTimeout = sentinelHash;
-        // A reopened cursor first repeats the events before the slow one, which must not count as progress.
+        counterAtTimeout = lastCounter;
         resetAtNanos = nowNanos + getTimeout().toNanos();
     }
 
@@ -69,10 +68,12 @@ final class TimeoutLevel {
         }
     }
 
-    /** Records the progress of a cursor to the sentinel event whose document has {@code documentHash}. */
-    synchronized void recordSentinel(long documentHash, long nowNanos) {
-        sentinelHash = documentHash;
-        recordProgress(nowNanos);
+    /** Records a sentinel event. A reopened cursor first repeats those before the slow event, which is no progress. */
+    synchronized void recordSentinel(long counter, long nowNanos) {
+        lastCounter = counter;
+        if (counter > counterAtTimeout) {
+            recordProgress(nowNanos);
+        }
     }
 
     /** Records work that a retry would not repeat: a sentinel event or a completed query. */

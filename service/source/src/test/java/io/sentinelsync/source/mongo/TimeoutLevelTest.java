@@ -12,8 +12,8 @@ class TimeoutLevelTest {
 
     @Test
     void keepsShortTimeoutWhileCursorAdvancesBetweenFrozenSockets() {
-        for (long sentinelHash = 1; sentinelHash <= 3; sentinelHash++) {
-            level.recordSentinel(sentinelHash, 0);
+        for (long counter = 1; counter <= 3; counter++) {
+            level.recordSentinel(counter, 0);
             level.recordTimeout(0);
         }
 
@@ -26,6 +26,21 @@ class TimeoutLevelTest {
         level.recordProgress(SECONDS.toNanos(2));
         level.recordTimeout(SECONDS.toNanos(5));
 
+        assertThat(level.getTimeout()).hasSeconds(1);
+    }
+
+    @Test
+    void growsAlthoughLateReopensRepeatSeveralSentinelEvents() {
+        long nowNanos = 0;
+        for (int expectedSeconds : List.of(1, 1, 4, 16, 64, 256)) {
+            nowNanos += SECONDS.toNanos(1000);
+            level.recordSentinel(6, nowNanos);
+            level.recordSentinel(7, nowNanos);
+            assertThat(level.getTimeout()).hasSeconds(expectedSeconds);
+            level.recordTimeout(nowNanos);
+        }
+
+        level.recordSentinel(8, nowNanos + SECONDS.toNanos(1000));
         assertThat(level.getTimeout()).hasSeconds(1);
     }
 
