@@ -10,7 +10,10 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.connection.ClusterDescription;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
+import java.time.Duration;
+import java.util.Set;
 import org.bson.BsonDocument;
+import org.bson.BsonInt64;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +25,31 @@ final class PinnedSession implements AutoCloseable {
     private static final ClientSessionOptions SESSION_OPTIONS =
             ClientSessionOptions.builder().causallyConsistent(false).build();
 
+    /** Lets the read timeout expire before maxTimeMS, because only the former raises the {@link TimeoutLevel}. */
+    private static final Duration TIME_LIMIT_MARGIN = Duration.ofMillis(500);
+
+    /**
+     * The commands that can wait for a lock or a majority. The server notices no closed socket meanwhile, so without maxTimeMS
+     * each retry would occupy another of its connections. A limit on a change stream's aggregate would end its long skips.
+     */
+    private static final Set<String> TIME_LIMITED_COMMANDS =
+            Set.of("count", "create", "delete", "find", "findAndModify", "insert", "listCollections", "update");
+
     private final MongoClient client;
+    private final Duration readTimeout;
     private final String database;
     private final PinningServerSelector.Pin pin;
     private final @Nullable TimeoutLevel timeout;
     private final ClientSession session;
 
-    PinnedSession(MongoClient client, String database, PinningServerSelector.Pin pin, @Nullable TimeoutLevel timeout) {
+    PinnedSession(
+            MongoClient client,
+            Duration readTimeout,
+            String database,
+            PinningServerSelector.Pin pin,
+            @Nullable TimeoutLevel timeout) {
         this.client = client;
+        this.readTimeout = readTimeout;
         this.database = database;
         this.pin = pin;
         this.timeout = timeout;
@@ -58,8 +78,8 @@ final class PinnedSession implements AutoCloseable {
     RawBsonDocument runCommand(String commandDatabase, BsonDocument command) {
         long startNanos = System.nanoTime();
         try {
-            Bytes reply = pin.runPinned(readPreference ->
-                    client.getDatabase(commandDatabase).runCommand(session, command, readPreference, Bytes.class));
+            Bytes reply = pin.runPinned(readPreference -> client.getDatabase(commandDatabase)
+                    .runCommand(session, addTimeLimit(command), readPreference, Bytes.class));
             if (timeout != null) {
                 timeout.recordReply(startNanos, System.nanoTime());
             }
@@ -92,5 +112,16 @@ final class PinnedSession implements AutoCloseable {
     @Override
     public void close() {
         session.close();
+    }
+
+    private BsonDocument addTimeLimit(BsonDocument command) {
+        if (!TIME_LIMITED_COMMANDS.contains(command.getFirstKey())) {
+            return command;
+        }
+        var limited = new BsonDocument();
+        limited.putAll(command);
+        limited.putIfAbsent(
+                "maxTimeMS", new BsonInt64(readTimeout.plus(TIME_LIMIT_MARGIN).toMillis()));
+        return limited;
     }
 }

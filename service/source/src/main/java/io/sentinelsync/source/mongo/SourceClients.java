@@ -61,33 +61,30 @@ final class SourceClients implements AutoCloseable {
 
     /** Opens a session that reports its timeouts and slow replies to {@code timeout}. */
     PinnedSession openReadSession(TimeoutLevel timeout, Predicate<ServerAddress> preference) {
-        return new PinnedSession(
-                getReadClient(timeout.getTimeout()), settings.database(), selector.createPin(preference), timeout);
+        return openSession(timeout.getTimeout(), selector.createPin(preference), timeout);
     }
 
     /** Like {@link #openReadSession}, on the server that {@code memberSelector} chooses. */
     PinnedSession openCursorSession(TimeoutLevel timeout, MemberSelector memberSelector) {
-        MongoClient client = getReadClient(timeout.getTimeout());
+        Duration readTimeout = timeout.getTimeout();
+        MongoClient client = getReadClient(readTimeout);
         PinningServerSelector.Pin pin = selector.createCursorPin(
                 () -> memberSelector.selectServer(client.getClusterDescription(), System.nanoTime()));
-        return new PinnedSession(client, settings.database(), pin, timeout);
+        return openSession(client, readTimeout, pin, timeout);
     }
 
     /** Like {@link #openReadSession}, on {@code server}. */
     PinnedSession openBoundSession(ServerAddress server, TimeoutLevel timeout) {
-        return new PinnedSession(
-                getReadClient(timeout.getTimeout()), settings.database(), selector.createBoundPin(server), timeout);
+        return openSession(timeout.getTimeout(), selector.createBoundPin(server), timeout);
     }
 
     /** Opens a session on {@code server} whose commands fail after {@code readTimeout}. */
     PinnedSession openBoundSession(ServerAddress server, Duration readTimeout) {
-        return new PinnedSession(
-                getReadClient(readTimeout), settings.database(), selector.createBoundPin(server), null);
+        return openSession(readTimeout, selector.createBoundPin(server), null);
     }
 
     PinnedSession openWriteSession(Predicate<ServerAddress> preference) {
-        return new PinnedSession(
-                requireResolved(writeClient), settings.database(), selector.createPin(preference), null);
+        return openSession(requireResolved(writeClient), getBaseTimeout(), selector.createPin(preference), null);
     }
 
     /** Identifies the source again, because it can be sharded or replaced while the service runs. */
@@ -145,6 +142,16 @@ final class SourceClients implements AutoCloseable {
         if (writeClient != null) {
             writeClient.close();
         }
+    }
+
+    private PinnedSession openSession(
+            Duration readTimeout, PinningServerSelector.Pin pin, @Nullable TimeoutLevel timeout) {
+        return openSession(getReadClient(readTimeout), readTimeout, pin, timeout);
+    }
+
+    private PinnedSession openSession(
+            MongoClient client, Duration readTimeout, PinningServerSelector.Pin pin, @Nullable TimeoutLevel timeout) {
+        return new PinnedSession(client, readTimeout, settings.database(), pin, timeout);
     }
 
     private void resolveSettings(@Nullable DnsClient dnsClient) {

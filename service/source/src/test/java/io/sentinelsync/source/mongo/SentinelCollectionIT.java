@@ -2,15 +2,19 @@ package io.sentinelsync.source.mongo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.SourceSettings;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SentinelCollectionIT extends MongoSourceFixture {
@@ -59,6 +63,36 @@ class SentinelCollectionIT extends MongoSourceFixture {
         assertThat(source.replaceSentinel(unnamed, createSentinel(2, 200))).isFalse();
         assertThat(source.bumpSentinel(1, 1, 100, BsonDocument.parse("{version: 2, cluster: 'a'}")))
                 .hasValue(3);
+    }
+
+    /** The server does not notice a closed socket while a write waits for its lock or for the majority. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "{fsync: 1, lock: true} | {fsyncUnlock: 1}",
+                "{configureFailPoint: 'disableSnapshotting', mode: 'alwaysOn'} | {configureFailPoint: 'disableSnapshotting', mode: 'off'}"
+            })
+    void leavesNoTimedOutWriteRunningOnServer(String blockCommand, String unblockCommand) {
+        source.replaceSentinel(null, createSentinel(1, 1));
+        Bytes observed = source.readSentinel();
+        source.close();
+        source = MongoSource.connect(SourceSettings.createDefault(server.getUri(), database));
+        server.runAdminCommand(blockCommand);
+        try {
+            assertThatThrownBy(this::bumpSentinel).isInstanceOf(SourceException.class);
+            assertThatThrownBy(() -> source.writeMarker("marker", 1)).isInstanceOf(SourceException.class);
+            assertThatThrownBy(() -> source.replaceSentinel(observed, createSentinel(2, 200)))
+                    .isInstanceOf(SourceException.class);
+
+            String currentOp = "{currentOp: 1, appName: 'sentinel-sync', 'command.writeConcern': {$exists: true}}";
+            await().atMost(TIMEOUT)
+                    .until(() ->
+                            server.runAdminCommand(currentOp).getArray("inprog").isEmpty());
+        } finally {
+            server.runAdminCommand(unblockCommand);
+        }
     }
 
     @Test
