@@ -23,6 +23,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -51,13 +52,34 @@ final class ClientSettings {
     /** Blocks on the lookup of a mongodb+srv URI's TXT record. A null {@code dnsClient} selects the driver's. */
     static MongoClientSettings createSettings(SourceSettings settings, @Nullable DnsClient dnsClient) {
         checkDatabaseName(settings.database());
+        try {
+            return omitSnappy(buildSettings(settings, dnsClient));
+        } catch (IllegalArgumentException | IllegalStateException e) {
+            throw new SourceException(
+                    SourceError.SOURCE_SETTINGS_INVALID,
+                    "The driver rejects an option of the source URI: %s.".formatted(e.getMessage()),
+                    "correct or remove that option.");
+        }
+    }
+
+    /** Omits snappy, whose library the service lacks. The server negotiates one of the other compressors, or none. */
+    private static MongoClientSettings omitSnappy(MongoClientSettings parsed) {
+        return MongoClientSettings.builder(parsed)
+                .compressorList(parsed.getCompressorList().stream()
+                        .filter(compressor -> !compressor.getName().equals("snappy"))
+                        .toList())
+                .build();
+    }
+
+    private static MongoClientSettings buildSettings(SourceSettings settings, @Nullable DnsClient dnsClient) {
         long timeoutMillis = settings.operationTimeout().toMillis();
         Matcher caFile = CA_FILE_OPTION.matcher(settings.uri());
         String driverUri = TIMEOUT_OPTION.matcher(caFile.replaceAll("")).replaceAll("");
+        ConnectionString uri = parseUri(driverUri, dnsClient);
         MongoClientSettings.Builder builder = MongoClientSettings.builder()
                 // Only shared cursors use the read preference, and one in the URI replaces this default.
                 .readPreference(ReadPreference.nearest())
-                .applyConnectionString(parseUri(driverUri, dnsClient))
+                .applyConnectionString(uri)
                 .dnsClient(dnsClient)
                 .applicationName(APPLICATION_NAME)
                 .codecRegistry(ReplyCodec.createRegistry())
@@ -66,6 +88,10 @@ final class ClientSettings {
                 .applyToSocketSettings(socket -> socket.connectTimeout(2 * timeoutMillis, MILLISECONDS))
                 .applyToServerSettings(server -> server.minHeartbeatFrequency(MIN_HEARTBEAT_MILLIS, MILLISECONDS))
                 .applyToClusterSettings(cluster -> cluster.serverSelectionTimeout(2 * timeoutMillis, MILLISECONDS));
+        if (Objects.equals(uri.getMaxConnectionPoolSize(), 0)) {
+            // Zero means no limit, but the driver refuses it as lower than any minimum size.
+            builder.applyToConnectionPoolSettings(pool -> pool.maxSize(Integer.MAX_VALUE));
+        }
         if (caFile.reset().find()) {
             SSLContext context = createTlsContext(Path.of(URLDecoder.decode(caFile.group(1), UTF_8)));
             builder.applyToSslSettings(tls -> tls.enabled(true).context(context));
