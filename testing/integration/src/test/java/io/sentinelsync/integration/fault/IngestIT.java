@@ -29,25 +29,34 @@ class IngestIT extends FaultClusterFixture {
 
     private int noteCount;
 
+    /** The spools become readers in the order in which their nodes joined, which need not be that of their IDs. */
+    private int copierIndex = -1;
+
     IngestIT() {
         super(3);
     }
 
     @BeforeEach
     void waitForSteadyState() {
-        cluster.getAdmin()
-                .waitForStatus(
-                        TIMEOUT,
-                        status -> status.findValuesAsText("isHealthy").equals(List.of("true", "true", "false"))
-                                && status.findValuesAsText("isReader").equals(List.of("true", "true", "false"))
-                                && status.findValuesAsText("readsSpools").equals(List.of("true")));
+        cluster.getAdmin().waitForStatus(TIMEOUT, status -> {
+            List<String> readerFlags = status.findValuesAsText("isReader");
+            int index = readerFlags.indexOf("false");
+            boolean isSteady = readerFlags.stream().sorted().toList().equals(List.of("false", "true", "true"))
+                    && (copierIndex < 0 || index == copierIndex)
+                    && status.findValuesAsText("isHealthy").equals(readerFlags)
+                    && status.findValuesAsText("readsSpools").equals(List.of("true"));
+            if (isSteady) {
+                copierIndex = index;
+            }
+            return isSteady;
+        });
     }
 
     @Test
     void resumesWithoutResnapshotAfterBothReadersAndTheMajorityWereDownBeyondRetention() {
         Checkpoint initial = confirmEdit();
         int initialNoteCount = noteCount;
-        List<NodeId> readers = listNodes().subList(0, 2);
+        List<NodeId> readers = listReaders();
 
         readers.forEach(cluster::killNode);
         writeBeyondRetention();
@@ -76,12 +85,12 @@ class IngestIT extends FaultClusterFixture {
 
     @Test
     void resnapshotsToRightDataWhenOnlyCopyOfBacklogIsDamaged() throws IOException {
-        List<NodeId> readers = listNodes().subList(0, 2);
+        List<NodeId> readers = listReaders();
         readers.forEach(cluster::killNode);
         writeBeyondRetention();
 
-        Path spool =
-                Path.of(cluster.getDescriptor().nodes().get(2).dataDirectory().toString(), "spool");
+        Path spool = Path.of(
+                cluster.getDescriptor().nodes().get(copierIndex).dataDirectory().toString(), "spool");
         for (Path segment : MoreFiles.listFiles(spool)) {
             try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
                 file.seek(file.length() / 2);
@@ -96,10 +105,10 @@ class IngestIT extends FaultClusterFixture {
 
     @Test
     void confirmsEditsWhileEachReaderIsPausedInTurn() throws IOException {
-        requestNodeIndexes = List.of(2);
+        requestNodeIndexes = List.of(copierIndex);
         syncClient.close();
         syncClient = connectClient();
-        for (NodeId reader : listNodes().subList(0, 2)) {
+        for (NodeId reader : listReaders()) {
             cluster.pauseNode(reader);
             try {
                 IntStream.range(0, 5).forEach(unused -> confirmEdit());
@@ -133,6 +142,11 @@ class IngestIT extends FaultClusterFixture {
 
         confirmEdit();
         assertThat(countResnapshots()).isEqualTo(2);
+    }
+
+    private List<NodeId> listReaders() {
+        NodeId copier = listNodes().get(copierIndex);
+        return listNodes().stream().filter(node -> !node.equals(copier)).toList();
     }
 
     /** Writes until the source has truncated all that was committed before the call, and then a second time. */
