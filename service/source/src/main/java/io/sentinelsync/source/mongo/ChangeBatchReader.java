@@ -86,7 +86,6 @@ final class ChangeBatchReader implements RawEventReader {
             cursor = awaitResult(
                             runAsync(() -> new CommandCursor(monitoredSession, database, aggregate)), sessionTimeout)
                     .orElseThrow(() -> createTimeoutError("aggregate"));
-            history.needsLongGetMore().set(false);
         }
         resumeTokenHash = cursor.getResumeTokenHash();
     }

@@ -2,16 +2,33 @@ package io.sentinelsync.source.mongo;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The state that a stream keeps across its cursors.
  *
- * @param needsLongGetMore set when a getMore timed out while the server was still executing it
+ * @param needsLongGetMore set when a getMore timed out while the server was still executing it, until the next new sentinel event
+ * @param lastCounter the counter of the last sentinel event that a cursor delivered
  */
 record CursorHistory(
-        TimeoutLevel timeout, MemberSelector selector, AtomicBoolean needsLongGetMore, SplitPolicy splitPolicy) {
+        TimeoutLevel timeout,
+        MemberSelector selector,
+        AtomicBoolean needsLongGetMore,
+        SplitPolicy splitPolicy,
+        AtomicLong lastCounter) {
     static CursorHistory create(Duration baseTimeout, ServerHealth health) {
         return new CursorHistory(
-                new TimeoutLevel(baseTimeout, 0), new MemberSelector(health), new AtomicBoolean(), new SplitPolicy());
+                new TimeoutLevel(baseTimeout, 0),
+                new MemberSelector(health),
+                new AtomicBoolean(),
+                new SplitPolicy(),
+                new AtomicLong());
+    }
+
+    /** Records a sentinel event beyond those of the previous cursor. A reopen no longer repeats the work before it. */
+    void recordProgress(long nowNanos) {
+        needsLongGetMore.set(false);
+        selector.recordProgress();
+        splitPolicy.recordProgress(nowNanos);
     }
 }

@@ -47,6 +47,10 @@ final class MemberSelector {
     @GuardedBy("this")
     private final Map<ServerAddress, Long> failedAtNanos = new HashMap<>();
 
+    /** The members on which a cursor has failed since the last new sentinel event. */
+    @GuardedBy("this")
+    private final Set<ServerAddress> failedMembers = new HashSet<>();
+
     /** The members that have refused {@link #token}. */
     @GuardedBy("this")
     private final Set<ServerAddress> refusingMembers = new HashSet<>();
@@ -71,6 +75,7 @@ final class MemberSelector {
     synchronized void beginCursor(Request newRequest, @Nullable ResumeToken newToken, long nowNanos) {
         if (lastServer != null && newRequest.equals(request)) {
             failedAtNanos.put(lastServer, nowNanos);
+            failedMembers.add(lastServer);
         }
         if (newToken == null || !newToken.equals(token)) {
             refusingMembers.clear();
@@ -79,6 +84,11 @@ final class MemberSelector {
         token = newToken;
         lastServer = null;
         openedAtNanos = nowNanos;
+    }
+
+    /** Records a new sentinel event. Until then, each return to a failed member would start the same backlog again. */
+    synchronized void recordProgress() {
+        failedMembers.clear();
     }
 
     /** Returns nothing while the driver has yet to discover the members or a primary. */
@@ -121,7 +131,9 @@ final class MemberSelector {
                     "The source member=%s is lagMillis=%d behind its replica set. The change cursor moves to member=%s."
                             .formatted(server, lag.getLag(server).toMillis(), best));
         }
-        if (getFailurePenalty(best, nowNanos) == 0 && !health.isSilent(server, nowNanos)) {
+        if (getFailurePenalty(best, nowNanos) == 0
+                && !failedMembers.contains(best)
+                && !health.isSilent(server, nowNanos)) {
             lastServer = null;
             throw new SourceException(
                     SourceError.SOURCE_TIMEOUT,

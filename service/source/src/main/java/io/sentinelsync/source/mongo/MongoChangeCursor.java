@@ -29,7 +29,8 @@ final class MongoChangeCursor implements ChangeCursor {
     private final String database;
     private final CollectionFilter filter;
     private final ChangeEventParser parser;
-    private final TimeoutLevel timeout;
+    private final CursorHistory history;
+    private final long counterAtOpen;
     private final MemberMonitor member;
     private final Executor cleaner;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -43,7 +44,7 @@ final class MongoChangeCursor implements ChangeCursor {
             SourceDialect dialect,
             String database,
             CollectionFilter filter,
-            TimeoutLevel timeout,
+            CursorHistory history,
             MemberMonitor member,
             Executor cleaner) {
         this.reader = reader;
@@ -51,7 +52,8 @@ final class MongoChangeCursor implements ChangeCursor {
         this.database = database;
         this.filter = filter;
         this.parser = new ChangeEventParser(filter);
-        this.timeout = timeout;
+        this.history = history;
+        counterAtOpen = history.lastCounter().get();
         this.member = member;
         this.cleaner = cleaner;
     }
@@ -122,13 +124,26 @@ final class MongoChangeCursor implements ChangeCursor {
                     && sentinel.document() != null
                     && RawBson.wrapDocument(sentinel.document()).get(SentinelStore.COUNTER_FIELD)
                             instanceof BsonNumber counter) {
-                timeout.recordSentinel(counter.longValue(), System.nanoTime());
+                recordSentinel(counter.longValue());
             } else if (event instanceof Discontinuity discontinuity && discontinuity.endsCursor()) {
                 failure = new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, discontinuity.reason());
                 break;
             }
         }
         return events;
+    }
+
+    private void recordSentinel(long counter) {
+        // The caller discards the last fetch of a cursor that it has closed.
+        if (closed.get()) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        history.lastCounter().set(counter);
+        history.timeout().recordSentinel(counter, nowNanos);
+        if (counter > counterAtOpen) {
+            history.recordProgress(nowNanos);
+        }
     }
 
     private synchronized void releaseResources() {

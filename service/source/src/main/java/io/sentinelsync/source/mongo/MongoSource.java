@@ -151,7 +151,7 @@ public final class MongoSource implements Source {
                     dialect,
                     session.getDatabase(),
                     filter,
-                    history.timeout(),
+                    history,
                     new MemberMonitor(history.selector(), session),
                     this::scheduleCleanup);
         } catch (RuntimeException e) {

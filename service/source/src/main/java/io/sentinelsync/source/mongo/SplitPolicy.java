@@ -38,20 +38,33 @@ final class SplitPolicy {
         return isSplit();
     }
 
-    /** Splits after a window of nothing but large batches, and joins after one with under half of that window's rate. */
+    /** Splits after a window of nothing but large batches. */
     synchronized void recordBatch(int eventCount, long nowNanos) {
         windowEventCount += eventCount;
         if (!isSplit() && eventCount < BACKLOG_EVENT_COUNT) {
             startWindow(nowNanos);
-        } else if (nowNanos - windowStartNanos >= (isSplit() ? JOIN_WINDOW_NANOS : SPLIT_WINDOW_NANOS)) {
-            double rate = (double) windowEventCount / (nowNanos - windowStartNanos);
-            if (!isSplit()) {
-                unsplitRate = rate;
-            } else if (rate < unsplitRate / 2) {
+        } else if (!isSplit() && nowNanos - windowStartNanos >= SPLIT_WINDOW_NANOS) {
+            unsplitRate = computeRate(nowNanos);
+            startWindow(nowNanos);
+        }
+    }
+
+    /**
+     * Records a new sentinel event, and joins after a window with under half of the unsplit rate. At any other time, the next
+     * cursor would repeat the backlog since the last sentinel event, and split again.
+     */
+    synchronized void recordProgress(long nowNanos) {
+        if (isSplit() && nowNanos - windowStartNanos >= JOIN_WINDOW_NANOS) {
+            if (computeRate(nowNanos) < unsplitRate / 2) {
                 unsplitRate = 0;
             }
             startWindow(nowNanos);
         }
+    }
+
+    @GuardedBy("this")
+    private double computeRate(long nowNanos) {
+        return (double) windowEventCount / (nowNanos - windowStartNanos);
     }
 
     @GuardedBy("this")

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 final class SplitPolicyTest {
     private final SplitPolicy policy = new SplitPolicy();
     private long nowNanos;
+    private boolean hasSentinelEvents = true;
 
     @Test
     void ignoresBacklogsThatEndWithinWindow() {
@@ -31,6 +32,18 @@ final class SplitPolicyTest {
     }
 
     @Test
+    void staysSplitUntilBacklogEndsWithNewSentinelEvent() {
+        hasSentinelEvents = false;
+        recordBatches(20, 2500);
+        assertThat(policy.beginCursor(true, nowNanos)).isTrue();
+        recordBatches(1000, 0);
+        assertThat(policy.isSplit()).isTrue();
+
+        policy.recordProgress(nowNanos);
+        assertThat(policy.isSplit()).isFalse();
+    }
+
+    @Test
     void opensUnsplitCursorWithoutToken() {
         recordBatches(20, 2500);
         assertThat(policy.beginCursor(false, nowNanos)).isFalse();
@@ -40,6 +53,9 @@ final class SplitPolicyTest {
         for (int count = 0; count < batchCount; count++) {
             nowNanos += MILLISECONDS.toNanos(100);
             policy.recordBatch(eventCount, nowNanos);
+            if (hasSentinelEvents) {
+                policy.recordProgress(nowNanos);
+            }
         }
     }
 }
