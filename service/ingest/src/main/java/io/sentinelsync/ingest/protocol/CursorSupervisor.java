@@ -15,7 +15,7 @@ public final class CursorSupervisor {
     private static final long MISCONFIGURED_RETRY_NANOS = SECONDS.toNanos(2);
 
     /** Exceeds the longest read timeout of the source's cursors, 256 s. */
-    private static final Duration MAX_TIMEOUT = Duration.ofSeconds(300);
+    private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
 
     private enum State {
         CLOSED,
