@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.apache.ratis.util.function.CheckedConsumer;
 
-/** Assembles the chunks of the latest incoming snapshot in a temporary directory. Thread-safe. */
+/** Assembles the chunks of the latest incoming snapshot in a temporary directory. A repeated request has no effect. Thread-safe. */
 final class RaftSnapshotReceiver {
     /** Bounds the unsynced data, behind which the sync of a log entry on the same disk would wait. */
     private static final int CHUNKS_PER_SYNC = 16;
@@ -25,11 +25,17 @@ final class RaftSnapshotReceiver {
     @GuardedBy("this")
     private int chunkCount;
 
+    @GuardedBy("this")
+    private long installedTransferId;
+
     RaftSnapshotReceiver(LogDirectory logDirectory) {
         directory = logDirectory.getTemporaryDirectory().resolve("incoming");
     }
 
     synchronized void writeChunk(RaftProtocol.SnapshotChunk chunk) throws IOException {
+        if (chunk.transferId() == transferId && chunk.sequence() < chunkCount) {
+            return;
+        }
         checkSequence(chunk.transferId(), chunk.sequence());
         Path file = directory.resolve(chunk.path()).normalize();
         if (!file.startsWith(directory) || chunk.data().computeHash() != chunk.dataHash()) {
@@ -50,11 +56,15 @@ final class RaftSnapshotReceiver {
     /** Makes the complete snapshot durable, passes its directory to {@code installer} and then deletes it. */
     synchronized void finishTransfer(RaftProtocol.InstallRequest request, CheckedConsumer<Path, IOException> installer)
             throws IOException {
+        if (request.transferId() == installedTransferId) {
+            return;
+        }
         checkSequence(request.transferId(), request.chunkCount());
         for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(directory)) {
             DurableFiles.syncPath(path);
         }
         installer.accept(directory);
+        installedTransferId = transferId;
         discardTransfer();
     }
 

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 
 /**
@@ -42,6 +43,11 @@ final class FaultyNetwork {
     /** A planted defect: an append request that cannot reach its follower counts as acknowledged. */
     volatile boolean acknowledgesLostAppends;
 
+    /** These select, by the request, messages whose loss the caller notices only through a timeout. */
+    volatile Predicate<Object> dropsRequestSilently = request -> false;
+
+    volatile Predicate<Object> dropsReplySilently = request -> false;
+
     FaultyNetwork(long seed) {
         random = new Random(seed);
     }
@@ -65,6 +71,12 @@ final class FaultyNetwork {
     @SuppressWarnings("unchecked") // The response to an AppendRequest is an AppendReply.
     private <Q, R> CompletableFuture<R> deliverRequest(
             NodeId receiver, Q request, Function<Q, CompletableFuture<R>> handler) {
+        if (dropsRequestSilently.test(request)) {
+            return new CompletableFuture<>();
+        }
+        if (dropsReplySilently.test(request)) {
+            return handler.apply(request).thenCompose(reply -> new CompletableFuture<>());
+        }
         NodeId sender = getSender(request).id();
         if (acknowledgesLostAppends
                 && request instanceof RaftProtocol.AppendRequest
