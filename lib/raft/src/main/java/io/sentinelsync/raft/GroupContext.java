@@ -11,7 +11,6 @@ final class GroupContext {
     private final LogDirectory directory;
     private final LogStateMachine stateMachine;
     private final RecoveryEvidence evidence;
-    private final SoleVoterGuard soleVoterGuard = new SoleVoterGuard(this);
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile EntryId minElectableEntry = EntryId.NONE;
     private volatile boolean unverified;
@@ -51,10 +50,6 @@ final class GroupContext {
 
     RecoveryEvidence getEvidence() {
         return evidence;
-    }
-
-    SoleVoterGuard getSoleVoterGuard() {
-        return soleVoterGuard;
     }
 
     boolean isUnverified() {

@@ -112,7 +112,6 @@ final class LeaderOperations {
                     RatisPeers.toMembers(division.getRaftConf().getCurrentPeers()));
             for (Member added : target) {
                 if (voters.add(added)) {
-                    member.getGroup().getSoleVoterGuard().checkAddition(added);
                     commitConfiguration(voters);
                 }
             }

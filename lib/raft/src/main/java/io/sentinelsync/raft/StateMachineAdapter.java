@@ -182,7 +182,6 @@ final class StateMachineAdapter extends BaseStateMachine {
         }
         lastCompleteEntry = new EntryId(term, index);
         if (!detached) {
-            group.getSoleVoterGuard().recordConfiguration(configuration);
             appliedIndex = index;
         }
     }

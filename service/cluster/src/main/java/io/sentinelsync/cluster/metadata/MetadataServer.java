@@ -42,16 +42,13 @@ final class MetadataServer {
         this.stateFile = stateFile;
         rpc.register(MetadataProtocol.LOCATE, copy -> {
             Voter current = voter;
-            if (current == null) {
-                return completedFuture(new MetadataProtocol.Location(0, false, knownVoters.get(), null));
-            }
-            boolean isLeader = current.log.isLeader();
-            MetadataImage image = current.state.getImage();
-            return completedFuture(new MetadataProtocol.Location(
-                    image.clusterId(),
-                    isLeader,
-                    current.log.getMembers(),
-                    isLeader ? NodeTombstone.listKnownNodeIds(image.view()) : null));
+            return completedFuture(
+                    current == null
+                            ? new MetadataProtocol.Location(0, false, knownVoters.get())
+                            : new MetadataProtocol.Location(
+                                    current.state.getImage().clusterId(),
+                                    current.log.isLeader(),
+                                    current.log.getMembers()));
         });
         rpc.register(MetadataProtocol.WATCH, this::awaitChange);
         rpc.register(MetadataProtocol.READ, this::readDelta);
