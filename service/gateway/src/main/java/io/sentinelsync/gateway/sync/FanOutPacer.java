@@ -36,10 +36,6 @@ final class FanOutPacer {
         }
     }
 
-    void schedulePaced(Session session) {
-        pacedSessions.add(session);
-    }
-
     void removeSession(Session session) {
         pacedSessions.remove(session);
     }
