@@ -10,7 +10,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
@@ -174,7 +173,7 @@ public final class RuleSets {
                 (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
                         .orElseThrow(() -> createConcurrentChangeError(name))
-                        .withoutPolicyChange()
+                        .withTokenPolicy(initial.tokenPolicy())
                         .updateHistory(history -> holdReason == null
                                 ? history.withRevision(rules, isRollback)
                                 : history.withHeld(new RulesHistory.HeldRules(rules.text(), holdReason))));
@@ -223,28 +222,25 @@ public final class RuleSets {
         var deployment = new Deployment(
                 stream,
                 request.manual(),
-                Migration.Pace.createDefault(connectionCount, request.migrationSeconds())
-                        .withOverrides(null, request.retireAfterSeconds()),
+                Migration.Pace.createDefault(connectionCount)
+                        .withOverrides(request.migrationSeconds(), request.retireAfterSeconds()),
                 request.acceptRowLoss());
-        TokenPolicy policy = request.overridePolicy(
-                initial.map(state -> state.getDeployedPolicy(existing.orElseGet(state::getLatestVersion)))
-                        .orElseGet(() -> TokenPolicy.ofAudience(name)));
-        List<RequestContext> users = initial.filter(
-                        state -> !state.tokenPolicy().equals(policy))
-                .map(state -> userSampler.apply(name))
+        List<RequestContext> users = initial.map(RuleSetState::tokenPolicy)
+                .filter(policy -> !request.overridePolicy(policy).equals(policy))
+                .map(policy -> userSampler.apply(name))
                 .orElse(List.of());
         Transition transition = updateRuleSet(name, (metadataView, current) -> {
             if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
                 throw createConcurrentChangeError(name);
             }
+            TokenPolicy policy = request.overridePolicy(
+                    current.map(RuleSetState::tokenPolicy).orElseGet(() -> TokenPolicy.ofAudience(name)));
             policy.checkAssignable(metadataView, name);
-            if (current.isEmpty()) {
-                return new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView));
-            }
-            RuleSetState state =
-                    existing.isPresent() ? keepStream(current.get(), stream) : addDeployment(current.get(), deployment);
-            checkPolicyEnforceable(metadataView, state, policy);
-            return requestPolicy(state, policy, stream.id(), existing.isEmpty(), users);
+            return current.map(state -> existing.isPresent()
+                            ? requestPolicy(keepStream(state, stream), policy, null, users)
+                            : requestPolicy(addDeployment(state, deployment), policy, stream.id(), users))
+                    .orElseGet(() ->
+                            new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView)));
         });
         RuleSetState after = transition.after();
         boolean isChanged = !after.equals(transition.before());
@@ -336,9 +332,6 @@ public final class RuleSets {
         metadata.update((metadataView, changes) -> {
                     Optional<RuleSetState> current = RuleSetState.findIn(metadataView, name);
                     RuleSetState next = updater.apply(metadataView, current);
-                    if (!metadataView.isEnabled(FeatureLevel.LEVEL_5)) {
-                        next = next.withoutRevisionPolicies();
-                    }
                     next.writeTo(metadataView, changes);
                     transition.set(new Transition(current.orElse(null), next));
                 })
@@ -371,12 +364,7 @@ public final class RuleSets {
 
     /** Returns the values from which a deployment is derived before its metadata update. */
     private static List<Object> listDeployedValues(RuleSetState state) {
-        return List.of(
-                state.getLatestVersion().getLatestRules().id(),
-                state.tokenPolicy(),
-                state.getDeployedPolicy(state.getLatestVersion()),
-                Optional.ofNullable(state.getHeldRules()),
-                Optional.ofNullable(state.active().getHistoryOrInitial().rollbackText()));
+        return List.of(state.getLatestVersion().getLatestRules().id(), state.tokenPolicy());
     }
 
     /** Makes the existing {@code stream} the latest version. If it is the active one, that discards the later versions. */
@@ -417,35 +405,17 @@ public final class RuleSets {
     /**
      * Applies or holds {@code policy}. Any deployment replaces a held change, and new rules make an applied one final.
      *
-     * @param streamId the stream that has the deployment's rules
-     * @param isNewStream whether the deployment has created that stream
+     * @param newStreamId the stream that this deployment has created, if any
      */
     private static RuleSetState requestPolicy(
-            RuleSetState state,
-            TokenPolicy policy,
-            StreamId streamId,
-            boolean isNewStream,
-            List<RequestContext> users) {
+            RuleSetState state, TokenPolicy policy, @Nullable StreamId newStreamId, List<RequestContext> users) {
         TokenPolicyChange held = state.getHeldPolicyChange();
         if (policy.equals(state.tokenPolicy())) {
-            boolean isUnchanged = held == null
-                    && !isNewStream
-                    && state.getLatestVersion().findLatestTokenPolicy().isEmpty();
-            return isUnchanged ? state : state.withTokenPolicy(policy, streamId);
+            return held == null && newStreamId == null ? state : state.withTokenPolicy(policy);
         }
-        boolean holdsStream = isNewStream || (held != null && streamId.equals(held.streamId()));
-        return state.withPolicyChange(TokenPolicyChange.checkChange(
-                state.getName(), state.tokenPolicy(), policy, holdsStream ? streamId : null, users));
-    }
-
-    /** Throws if {@code policy} is for one of several versions, and a gateway could apply it to all of them. */
-    private static void checkPolicyEnforceable(MetadataView metadataView, RuleSetState state, TokenPolicy policy) {
-        if (!policy.equals(state.tokenPolicy())
-                && (state.candidate() != null || state.isChangingInPlace())
-                && !metadataView.isEnabled(FeatureLevel.LEVEL_5)) {
-            throw state.createConflict(
-                    "needs featureLevel=5 to change the audience or the required claim while its rules change. Remedy: upgrade every node, or complete one change before you deploy the other.");
-        }
+        StreamId streamId = newStreamId == null && held != null ? held.streamId() : newStreamId;
+        return state.withPolicyChange(
+                TokenPolicyChange.checkChange(state.getName(), state.tokenPolicy(), policy, streamId, users));
     }
 
     private static RuleSetState getState(MetadataView metadataView, String name) {
