@@ -34,10 +34,12 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -197,8 +199,16 @@ public class AdminClient {
         return sendRequest("GET", formatPath("metadata"), null, JsonNode.class);
     }
 
-    public RestoreResult restoreMetadata(JsonNode export) {
-        return sendRequest("PUT", formatPath("metadata"), export, RestoreResult.class);
+    /** {@code versions} selects the version to restore, by rule set. */
+    public RestoreResult restoreMetadata(JsonNode export, Map<String, Integer> versions) {
+        String entries = versions.entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + entry.getValue())
+                .collect(Collectors.joining(","));
+        return sendRequest(
+                "PUT",
+                formatPath("metadata") + "?versions=" + URLEncoder.encode(entries, StandardCharsets.UTF_8),
+                export,
+                RestoreResult.class);
     }
 
     /** Polls the status, through failures, until it satisfies {@code condition}, and returns it. */

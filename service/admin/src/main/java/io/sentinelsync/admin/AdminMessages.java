@@ -14,7 +14,9 @@ public final class AdminMessages {
     /** What a command changed. Releases before 0.3.0 send no {@code message} for the commands of a stream. */
     public record Outcome(@Nullable String message) {}
 
-    public record RestoreResult(List<String> restoredRuleSets) {}
+    /** {@code message} names the restored versions. Releases before 0.5.0 omit it. */
+    public record RestoreResult(
+            List<String> restoredRuleSets, @Nullable String message) {}
 
     private AdminMessages() {}
 }

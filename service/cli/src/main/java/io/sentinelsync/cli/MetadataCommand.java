@@ -1,13 +1,18 @@
 package io.sentinelsync.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "metadata", description = "Backs up what the cluster cannot recompute from the source.")
@@ -21,10 +26,25 @@ final class MetadataCommand {
             name = "restore",
             description =
                     "Takes over the source from a stopped cluster, and deploys the rule sets of FILE that this cluster lacks, with checkpoints above those of the old cluster.")
-    void restoreMetadata(@Mixin AdminOptions admin, @Parameters(paramLabel = "FILE") Path file) throws IOException {
-        RestoreResult result = admin.createClient().restoreMetadata(Json.MAPPER.readTree(Files.readAllBytes(file)));
+    void restoreMetadata(
+            @Mixin AdminOptions admin,
+            @Parameters(paramLabel = "FILE") Path file,
+            @Option(
+                            names = "--rules-version",
+                            paramLabel = "NAME=VERSION",
+                            description =
+                                    "The version to restore of a rule set that was exported during a migration. Repeatable.")
+                    @Nullable
+                    Map<String, Integer> versions)
+            throws IOException {
+        RestoreResult result = admin.createClient()
+                .restoreMetadata(
+                        Json.MAPPER.readTree(Files.readAllBytes(file)), requireNonNullElse(versions, Map.of()));
         System.out.printf(
                 "Restored the rule sets %s. `status` shows their snapshots.%n",
                 Json.encode(result.restoredRuleSets()).toUtf8());
+        if (result.message() != null && !result.message().isEmpty()) {
+            System.out.println(result.message());
+        }
     }
 }

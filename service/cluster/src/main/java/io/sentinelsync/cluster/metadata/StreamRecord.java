@@ -4,14 +4,17 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableSortedMap;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.rules.runtime.CompiledRules;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the version of {@code rulesText}, which are the latest rules
  * @param bucketFormatVersion how bucket names derive from the rules, which every node compiles by itself
  * @param history null until a deployment changes the stream in place or is held
+ * @param tokenPolicies by revision, the policy for which those rules were deployed, if the rule set's policy has since
+ *     changed for other rules. A token must satisfy both. Null if there is none; it needs feature level 5
  */
 public record StreamRecord(
         StreamId id,
@@ -28,7 +33,8 @@ public record StreamRecord(
         String rulesText,
         boolean sealRequested,
         int bucketFormatVersion,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RulesHistory history) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RulesHistory history,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, TokenPolicy> tokenPolicies) {
     public static final MetadataTable<StreamRecord> TABLE = new MetadataTable<>("streams", StreamRecord.class);
 
     private static final int BUCKET_FORMAT_VERSION = 1;
@@ -42,11 +48,13 @@ public record StreamRecord(
     public StreamRecord {
         // The field is absent in the earliest records.
         bucketFormatVersion = Math.max(1, bucketFormatVersion);
+        tokenPolicies =
+                tokenPolicies == null || tokenPolicies.isEmpty() ? null : ImmutableSortedMap.copyOf(tokenPolicies);
     }
 
     /** Creates a stream with this release's bucket names. */
     public StreamRecord(StreamId id, String ruleSet, int version, String rulesText, boolean sealRequested) {
-        this(id, ruleSet, version, rulesText, sealRequested, BUCKET_FORMAT_VERSION, null);
+        this(id, ruleSet, version, rulesText, sealRequested, BUCKET_FORMAT_VERSION, null, null);
     }
 
     /** Returns the stream that has a revision with {@code rulesId}. */
@@ -89,12 +97,12 @@ public record StreamRecord(
                 .asMap()
                 .computeIfAbsent(
                         new CompilerInput(rules.text(), rules.renamedPrefixes(), database),
-                        input -> RulesCompiler.compileRules(input.text(), ruleSet, database)
+                        input -> RulesCompiler.compileDeployedRules(input.text(), ruleSet, database)
                                 .renamePrefixes(input.renamedPrefixes()));
     }
 
     public StreamRecord withSealRequested() {
-        return new StreamRecord(id, ruleSet, version, rulesText, true, bucketFormatVersion, history);
+        return new StreamRecord(id, ruleSet, version, rulesText, true, bucketFormatVersion, history, tokenPolicies);
     }
 
     /** Returns {@link #history}, or the history of a stream that has never changed. */
@@ -106,6 +114,33 @@ public record StreamRecord(
     public StreamRecord withHistory(RulesHistory newHistory) {
         StreamRules latest = newHistory.getLatest();
         return new StreamRecord(
-                id, ruleSet, latest.version(), latest.text(), sealRequested, bucketFormatVersion, newHistory);
+                        id,
+                        ruleSet,
+                        latest.version(),
+                        latest.text(),
+                        sealRequested,
+                        bucketFormatVersion,
+                        newHistory,
+                        null)
+                .withTokenPolicies(this::findTokenPolicy);
+    }
+
+    /** Returns the policy that a token must satisfy for {@code revision}, in addition to the rule set's. */
+    public Optional<TokenPolicy> findTokenPolicy(int revision) {
+        return Optional.ofNullable(tokenPolicies).map(policies -> policies.get(revision));
+    }
+
+    /** Returns {@link #findTokenPolicy} of the latest revision. */
+    public Optional<TokenPolicy> findLatestTokenPolicy() {
+        return findTokenPolicy(getLatestRules().revision());
+    }
+
+    /** Replaces {@link #tokenPolicies} with the result of {@code policyByRevision} for each of {@link #listRules}. */
+    public StreamRecord withTokenPolicies(IntFunction<Optional<TokenPolicy>> policyByRevision) {
+        Map<Integer, TokenPolicy> policies = new HashMap<>();
+        for (StreamRules rules : listRules()) {
+            policyByRevision.apply(rules.revision()).ifPresent(policy -> policies.put(rules.revision(), policy));
+        }
+        return new StreamRecord(id, ruleSet, version, rulesText, sealRequested, bucketFormatVersion, history, policies);
     }
 }

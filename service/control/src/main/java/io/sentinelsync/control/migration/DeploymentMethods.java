@@ -58,7 +58,8 @@ final class DeploymentMethods {
             reason = "A change in place needs featureLevel=3.";
         } else if (state.candidate() != null) {
             reason = "Another migration is in progress.";
-        } else if (!request.overridePolicy(state.tokenPolicy()).equals(state.tokenPolicy())) {
+        } else if (!request.overridePolicy(state.tokenPolicy()).equals(state.tokenPolicy())
+                || state.active().findLatestTokenPolicy().isPresent()) {
             reason =
                     "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
         } else if (StreamLoss.readFrom(metadata, state.active().id()) != StreamLoss.NONE) {
@@ -77,7 +78,7 @@ final class DeploymentMethods {
         return (mayDiscardCandidate(state)
                         ? Stream.of(state.getLatestVersion(), state.active())
                         : Stream.of(state.getLatestVersion()))
-                .filter(stream -> RulesCompiler.compileRules(stream.rulesText(), state.getName(), database)
+                .filter(stream -> RulesCompiler.compileDeployedRules(stream.rulesText(), state.getName(), database)
                         .getFingerprint()
                         .equals(rules.getFingerprint()))
                 .findFirst();

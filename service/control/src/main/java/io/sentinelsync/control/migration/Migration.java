@@ -55,8 +55,9 @@ public record Migration(
         }
 
         /** Each moved client downloads its slice again, so the default duration grows with {@code connectionCount}. */
-        static Pace createDefault(long connectionCount) {
-            double migrationSeconds = Math.max(5, (double) connectionCount / CLIENTS_PER_SECOND);
+        static Pace createDefault(long connectionCount, @Nullable Double requestedMigrationSeconds) {
+            double migrationSeconds = requireNonNullElse(
+                    requestedMigrationSeconds, Math.max(5, (double) connectionCount / CLIENTS_PER_SECOND));
             return new Pace(migrationSeconds, Math.max(60, migrationSeconds));
         }
 

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.rules.RequestContext;
 import java.util.List;
@@ -19,7 +20,10 @@ public record MigrationCommand(
         @Nullable Double migrationSeconds) {
     /** Returns whether this command restores an earlier token policy, for which it needs a sample of users. */
     boolean restoresTokenPolicy(RuleSetState state) {
-        return "abort".equals(action) && state.policyChange() != null && state.getHeldPolicyChange() == null;
+        return "abort".equals(action)
+                && state.policyChange() != null
+                && state.getHeldPolicyChange() == null
+                && !state.active().sealRequested();
     }
 
     /** Returns the rules that this command deploys: held ones that it confirms, or those before a change in place. */
@@ -36,11 +40,12 @@ public record MigrationCommand(
     RuleSetState applyTo(RuleSetState state, List<RequestContext> users) {
         TokenPolicyChange change = state.policyChange();
         if (change != null && restoresTokenPolicy(state)) {
+            TokenPolicy activePolicy = state.active().findLatestTokenPolicy().orElse(change.previous());
             // Users can have obtained tokens that only the new policy accepts, so the reverse change is checked too.
-            TokenPolicyChange reverse = TokenPolicyChange.checkChange(
-                    state.getName(), state.tokenPolicy(), /* requested= */ change.previous(), null, users);
+            TokenPolicyChange reverse =
+                    TokenPolicyChange.checkChange(state.getName(), state.tokenPolicy(), activePolicy, null, users);
             RuleSetState restored = reverse.holdReason() == null
-                    ? state.withTokenPolicy(change.previous())
+                    ? state.withTokenPolicy(activePolicy, state.active().id())
                     : state.withPolicyChange(reverse);
             return state.candidate() == null || state.isSealing() ? restored : applyToMigration(restored);
         }
@@ -54,7 +59,7 @@ public record MigrationCommand(
 
     /** Discards the rules that were deployed with {@code held} too, but lets an earlier migration continue. */
     private RuleSetState discardHeldChange(RuleSetState state, TokenPolicyChange held) {
-        RuleSetState discarded = state.withTokenPolicy(state.tokenPolicy());
+        RuleSetState discarded = state.withoutPolicyChange();
         Candidate candidate = state.candidate();
         if (candidate == null || !state.getLatestVersion().id().equals(held.streamId())) {
             return discarded;

@@ -48,19 +48,26 @@ final class MigrationPlanner {
         Candidate candidate = state.candidate();
         StreamHealth activeHealth = health.apply(state.active());
         if (candidate == null) {
-            return activeHealth.isLost() ? state.startMigration(createRebuild(state.active())) : state;
+            return activeHealth.isLost()
+                    ? state.startMigration(createRebuild(state.active(), REBUILD_PACE, false))
+                    : state;
         }
         Migration migration = candidate.migration();
         StreamHealth candidateHealth = health.apply(candidate.stream());
         if (state.isSealing()) {
             boolean promotes = state.active().sealRequested();
             OptionalLong finalId = (promotes ? activeHealth : candidateHealth).finalCheckpointId();
-            return finalId.isEmpty()
-                    ? state
-                    : endMigration(
-                            state.withActive(promotes ? candidate.stream() : state.active()),
-                            migration,
-                            finalId.getAsLong());
+            if (finalId.isEmpty()) {
+                return state;
+            }
+            if (!promotes && keepsUsers(candidate)) {
+                return replaceCandidate(state, candidate, finalId.getAsLong());
+            }
+            return endMigration(
+                    state.withActive(promotes ? candidate.stream() : state.active()), migration, finalId.getAsLong());
+        }
+        if (candidateHealth.isLost() && keepsUsers(candidate)) {
+            return state.withCandidate(candidate.withSealRequested());
         }
         boolean hasLoss = activeHealth.isLost() || candidateHealth.isLost();
         Migration required = hasLoss ? redirectAfterLoss(state, candidate, candidateHealth.isLost()) : migration;
@@ -118,15 +125,45 @@ final class MigrationPlanner {
         return (long) (windowSeconds - secondsAtTarget) / stepSeconds * stepSeconds;
     }
 
-    /** A loss never promotes rules that the operator holds back: that migration is aborted and the active rules stay. */
+    private static boolean keepsUsers(Candidate candidate) {
+        return candidate.permille() > 0 && candidate.migration().targetPermille() > 0;
+    }
+
+    /** Routes the users of a lost, sealed {@code candidate} to a rebuild of its rules, because the active rules can grant more. */
+    private RuleSetState replaceCandidate(RuleSetState state, Candidate candidate, long finalCheckpointId) {
+        // A queued deployment already has the next version number.
+        int version = candidate.stream().version() + (candidate.migration().queued() == null ? 1 : 0);
+        return new RuleSetState(
+                state.tokenPolicy(),
+                state.active(),
+                candidate.withStream(copyRules(candidate.stream(), version)),
+                Math.max(state.checkpointLowerBound(), finalCheckpointId),
+                state.policyChange());
+    }
+
+    /**
+     * A loss gives no user other rules than the operator has chosen for that user. If the operator has divided the users
+     * between both versions, those of a lost active stream therefore wait for the action {@code finish} or {@code abort}.
+     */
     private Migration redirectAfterLoss(RuleSetState state, Candidate candidate, boolean isCandidateLost) {
         Migration migration = candidate.migration();
         boolean promotes = state.promotesCandidate();
-        if (promotes && !isCandidateLost) {
-            return migration.withPace(REBUILD_PACE);
+        if (!isCandidateLost) {
+            if (promotes) {
+                return migration.withPace(REBUILD_PACE);
+            }
+            int finalPermille = state.computeFinalPermille();
+            if (finalPermille == RuleSetRecord.ALL_USERS_PERMILLE) {
+                return migration.withTarget(finalPermille, true).withPace(REBUILD_PACE);
+            }
+            if (finalPermille > 0) {
+                return migration;
+            }
         }
         Migration aborted = migration.withTarget(0, true).withPace(REBUILD_PACE);
-        return promotes && migration.queued() == null ? aborted.withQueued(createRebuild(candidate.stream())) : aborted;
+        return promotes && migration.queued() == null
+                ? aborted.withQueued(createRebuild(candidate.stream(), migration.pace(), migration.confirmed()))
+                : aborted;
     }
 
     private Candidate moveUsers(Candidate candidate, int distance, double elapsedSeconds) {
@@ -150,10 +187,13 @@ final class MigrationPlanner {
         return migration.queued() == null ? ended : ended.startMigration(migration.queued());
     }
 
-    private Deployment createRebuild(StreamRecord lost) {
-        return new Deployment(
-                new StreamRecord(streamIds.get(), lost.ruleSet(), lost.version() + 1, lost.rulesText(), false),
-                false,
-                REBUILD_PACE);
+    private Deployment createRebuild(StreamRecord lost, Migration.Pace pace, boolean isConfirmed) {
+        return new Deployment(copyRules(lost, lost.version() + 1), false, pace, isConfirmed);
+    }
+
+    /** Returns a new stream with the latest rules of {@code lost} and their token policy. */
+    private StreamRecord copyRules(StreamRecord lost, int version) {
+        return new StreamRecord(streamIds.get(), lost.ruleSet(), version, lost.rulesText(), false)
+                .withTokenPolicies(revision -> lost.findLatestTokenPolicy());
     }
 }

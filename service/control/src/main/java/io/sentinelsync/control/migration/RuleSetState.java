@@ -1,5 +1,7 @@
 package io.sentinelsync.control.migration;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
@@ -52,7 +54,11 @@ public record RuleSetState(
         }
 
         Candidate withSealRequested() {
-            return new Candidate(stream.withSealRequested(), permille, highestPermille, migration);
+            return withStream(stream.withSealRequested());
+        }
+
+        Candidate withStream(StreamRecord newStream) {
+            return new Candidate(newStream, permille, highestPermille, migration);
         }
     }
 
@@ -151,6 +157,17 @@ public record RuleSetState(
                 && getHoldReason() == null;
     }
 
+    /** Returns the share of users that the operator has assigned to the candidate: its target, unless the move is stopped. */
+    int computeFinalPermille() {
+        if (candidate == null) {
+            return 0;
+        }
+        Migration migration = candidate.migration();
+        return migration.paused() || getHoldReason() != null
+                ? Math.min(candidate.permille(), migration.targetPermille())
+                : migration.targetPermille();
+    }
+
     ServiceException createConflict(String predicate) {
         return new ServiceException(ServerError.MIGRATION_CONFLICT, "ruleSet=%s %s".formatted(getName(), predicate));
     }
@@ -169,13 +186,86 @@ public record RuleSetState(
         return new RuleSetState(tokenPolicy, stream, candidate, checkpointLowerBound, policyChange);
     }
 
-    RuleSetState withPolicyChange(TokenPolicyChange change) {
-        return new RuleSetState(change.getEffectivePolicy(), active, candidate, checkpointLowerBound, change);
+    /** Returns the policy for which the latest rules of {@code stream} are deployed. */
+    TokenPolicy getDeployedPolicy(StreamRecord stream) {
+        // Below feature level 5, only the change records that the other versions predate it.
+        TokenPolicy defaultPolicy = policyChange != null
+                        && !stream.id().equals(policyChange.streamId())
+                        && listVersions().stream()
+                                .map(StreamRecord::id)
+                                .toList()
+                                .contains(policyChange.streamId())
+                ? policyChange.previous()
+                : tokenPolicy;
+        return stream.findLatestTokenPolicy().orElse(defaultPolicy);
     }
 
-    /** Sets the policy and forgets the last change, which can then be neither confirmed nor undone. */
-    RuleSetState withTokenPolicy(TokenPolicy newPolicy) {
-        return new RuleSetState(newPolicy, active, candidate, checkpointLowerBound);
+    /** Records a held {@code change}, or applies it to the rules that it was deployed with, by default the latest. */
+    RuleSetState withPolicyChange(TokenPolicyChange change) {
+        if (change.holdReason() != null) {
+            return new RuleSetState(tokenPolicy, active, candidate, checkpointLowerBound, change);
+        }
+        StreamId streamId =
+                requireNonNullElse(change.streamId(), getLatestVersion().id());
+        // The rules that `rollback` would deploy after a change in place were not deployed for the new policy.
+        RuleSetState next = withTokenPolicy(change.requested(), streamId).updateHistory(RulesHistory::withoutRollback);
+        // In this case change.previous() belongs to other rules, so `abort` must not apply it to the active ones.
+        boolean isFinal =
+                streamId.equals(active.id()) && active.findLatestTokenPolicy().isPresent();
+        return isFinal
+                ? next
+                : new RuleSetState(next.tokenPolicy, next.active, next.candidate, checkpointLowerBound, change);
+    }
+
+    /**
+     * Sets the policy of the rule set and of the latest rules of {@code streamId}, and forgets the last change. All other
+     * rules keep the policy for which they were deployed, so {@code newPolicy} opens none of them to a further token.
+     */
+    RuleSetState withTokenPolicy(TokenPolicy newPolicy, StreamId streamId) {
+        Optional<TokenPolicy> replacedPolicy =
+                newPolicy.equals(tokenPolicy) ? Optional.empty() : Optional.of(tokenPolicy);
+        return new RuleSetState(newPolicy, active, candidate, checkpointLowerBound)
+                .updateVersions(stream ->
+                        stream.withTokenPolicies(revision -> stream.id().equals(streamId)
+                                        && revision == stream.getLatestRules().revision()
+                                ? Optional.empty()
+                                : stream.findTokenPolicy(revision).or(() -> replacedPolicy)));
+    }
+
+    /** Forgets the last change of the policy, which can then be neither confirmed nor undone. */
+    RuleSetState withoutPolicyChange() {
+        return new RuleSetState(tokenPolicy, active, candidate, checkpointLowerBound);
+    }
+
+    /** Removes every {@link StreamRecord#tokenPolicies}, which need feature level 5. */
+    RuleSetState withoutRevisionPolicies() {
+        return updateVersions(stream -> stream.withTokenPolicies(revision -> Optional.empty()));
+    }
+
+    /** Returns the active stream, the candidate and the queued one, in this order, as far as they exist. */
+    List<StreamRecord> listVersions() {
+        if (candidate == null) {
+            return List.of(active);
+        }
+        Deployment queued = candidate.migration().queued();
+        return queued == null
+                ? List.of(active, candidate.stream())
+                : List.of(active, candidate.stream(), queued.stream());
+    }
+
+    private RuleSetState updateVersions(UnaryOperator<StreamRecord> update) {
+        RuleSetState next = withActive(update.apply(active));
+        if (candidate == null) {
+            return next;
+        }
+        Migration migration = candidate.migration();
+        Deployment queued = migration.queued();
+        if (queued != null) {
+            migration = migration.withQueued(
+                    new Deployment(update.apply(queued.stream()), queued.manual(), queued.pace(), queued.confirmed()));
+        }
+        return next.withCandidate(
+                candidate.withStream(update.apply(candidate.stream())).withMigration(migration));
     }
 
     RuleSetState startMigration(Deployment deployment) {

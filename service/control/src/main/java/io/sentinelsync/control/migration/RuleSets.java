@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
@@ -173,7 +174,7 @@ public final class RuleSets {
                 (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
                         .orElseThrow(() -> createConcurrentChangeError(name))
-                        .withTokenPolicy(initial.tokenPolicy())
+                        .withoutPolicyChange()
                         .updateHistory(history -> holdReason == null
                                 ? history.withRevision(rules, isRollback)
                                 : history.withHeld(new RulesHistory.HeldRules(rules.text(), holdReason))));
@@ -222,25 +223,28 @@ public final class RuleSets {
         var deployment = new Deployment(
                 stream,
                 request.manual(),
-                Migration.Pace.createDefault(connectionCount)
-                        .withOverrides(request.migrationSeconds(), request.retireAfterSeconds()),
+                Migration.Pace.createDefault(connectionCount, request.migrationSeconds())
+                        .withOverrides(null, request.retireAfterSeconds()),
                 request.acceptRowLoss());
-        List<RequestContext> users = initial.map(RuleSetState::tokenPolicy)
-                .filter(policy -> !request.overridePolicy(policy).equals(policy))
-                .map(policy -> userSampler.apply(name))
+        TokenPolicy policy = request.overridePolicy(
+                initial.map(state -> state.getDeployedPolicy(existing.orElseGet(state::getLatestVersion)))
+                        .orElseGet(() -> TokenPolicy.ofAudience(name)));
+        List<RequestContext> users = initial.filter(
+                        state -> !state.tokenPolicy().equals(policy))
+                .map(state -> userSampler.apply(name))
                 .orElse(List.of());
         Transition transition = updateRuleSet(name, (metadataView, current) -> {
             if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
                 throw createConcurrentChangeError(name);
             }
-            TokenPolicy policy = request.overridePolicy(
-                    current.map(RuleSetState::tokenPolicy).orElseGet(() -> TokenPolicy.ofAudience(name)));
             policy.checkAssignable(metadataView, name);
-            return current.map(state -> existing.isPresent()
-                            ? requestPolicy(keepStream(state, stream), policy, null, users)
-                            : requestPolicy(addDeployment(state, deployment), policy, stream.id(), users))
-                    .orElseGet(() ->
-                            new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView)));
+            if (current.isEmpty()) {
+                return new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView));
+            }
+            RuleSetState state =
+                    existing.isPresent() ? keepStream(current.get(), stream) : addDeployment(current.get(), deployment);
+            checkPolicyEnforceable(metadataView, state, policy);
+            return requestPolicy(state, policy, stream.id(), existing.isEmpty(), users);
         });
         RuleSetState after = transition.after();
         boolean isChanged = !after.equals(transition.before());
@@ -332,6 +336,9 @@ public final class RuleSets {
         metadata.update((metadataView, changes) -> {
                     Optional<RuleSetState> current = RuleSetState.findIn(metadataView, name);
                     RuleSetState next = updater.apply(metadataView, current);
+                    if (!metadataView.isEnabled(FeatureLevel.LEVEL_5)) {
+                        next = next.withoutRevisionPolicies();
+                    }
                     next.writeTo(metadataView, changes);
                     transition.set(new Transition(current.orElse(null), next));
                 })
@@ -364,7 +371,12 @@ public final class RuleSets {
 
     /** Returns the values from which a deployment is derived before its metadata update. */
     private static List<Object> listDeployedValues(RuleSetState state) {
-        return List.of(state.getLatestVersion().getLatestRules().id(), state.tokenPolicy());
+        return List.of(
+                state.getLatestVersion().getLatestRules().id(),
+                state.tokenPolicy(),
+                state.getDeployedPolicy(state.getLatestVersion()),
+                Optional.ofNullable(state.getHeldRules()),
+                Optional.ofNullable(state.active().getHistoryOrInitial().rollbackText()));
     }
 
     /** Makes the existing {@code stream} the latest version. If it is the active one, that discards the later versions. */
@@ -405,17 +417,35 @@ public final class RuleSets {
     /**
      * Applies or holds {@code policy}. Any deployment replaces a held change, and new rules make an applied one final.
      *
-     * @param newStreamId the stream that this deployment has created, if any
+     * @param streamId the stream that has the deployment's rules
+     * @param isNewStream whether the deployment has created that stream
      */
     private static RuleSetState requestPolicy(
-            RuleSetState state, TokenPolicy policy, @Nullable StreamId newStreamId, List<RequestContext> users) {
+            RuleSetState state,
+            TokenPolicy policy,
+            StreamId streamId,
+            boolean isNewStream,
+            List<RequestContext> users) {
         TokenPolicyChange held = state.getHeldPolicyChange();
         if (policy.equals(state.tokenPolicy())) {
-            return held == null && newStreamId == null ? state : state.withTokenPolicy(policy);
+            boolean isUnchanged = held == null
+                    && !isNewStream
+                    && state.getLatestVersion().findLatestTokenPolicy().isEmpty();
+            return isUnchanged ? state : state.withTokenPolicy(policy, streamId);
         }
-        StreamId streamId = newStreamId == null && held != null ? held.streamId() : newStreamId;
-        return state.withPolicyChange(
-                TokenPolicyChange.checkChange(state.getName(), state.tokenPolicy(), policy, streamId, users));
+        boolean holdsStream = isNewStream || (held != null && streamId.equals(held.streamId()));
+        return state.withPolicyChange(TokenPolicyChange.checkChange(
+                state.getName(), state.tokenPolicy(), policy, holdsStream ? streamId : null, users));
+    }
+
+    /** Throws if {@code policy} is for one of several versions, and a gateway could apply it to all of them. */
+    private static void checkPolicyEnforceable(MetadataView metadataView, RuleSetState state, TokenPolicy policy) {
+        if (!policy.equals(state.tokenPolicy())
+                && (state.candidate() != null || state.isChangingInPlace())
+                && !metadataView.isEnabled(FeatureLevel.LEVEL_5)) {
+            throw state.createConflict(
+                    "needs featureLevel=5 to change the audience or the required claim while its rules change. Remedy: upgrade every node, or complete one change before you deploy the other.");
+        }
     }
 
     private static RuleSetState getState(MetadataView metadataView, String name) {

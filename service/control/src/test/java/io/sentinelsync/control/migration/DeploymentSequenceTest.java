@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.MetadataBackup;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
@@ -215,6 +218,144 @@ class DeploymentSequenceTest {
 
         assertThat(getState().listStreams()).map(StreamRecord::id).containsExactly(new StreamId(1));
         assertThat(getState().active().rulesText()).contains("good");
+    }
+
+    @Test
+    void opensOnlyItsOwnRulesToAnAddedAudience() {
+        deployRules("second");
+        runSeconds(2);
+        deployRules("queued", "north", "mobile");
+        assertThat(listVersionsOpenTo("mobile")).containsExactly(3);
+        assertThat(listVersionsOpenTo("north")).containsExactly(1, 2, 3);
+
+        runSeconds(80);
+        applyAction("rollback");
+        runSeconds(20);
+        assertThat(listVersionsOpenTo("mobile")).containsExactly(3);
+    }
+
+    @Test
+    void keepsAudienceOfActiveRulesWhenTheyAreRebuilt() {
+        holdReasons = List.of("A table is empty.");
+        deployRules("second", "north", "mobile");
+        runSeconds(1);
+        holdReasons = List.of();
+        isActiveLost = true;
+        runSeconds(30);
+
+        assertThat(getState().active().rulesText()).contains("good");
+        assertThat(listVersionsOpenTo("mobile")).isEmpty();
+    }
+
+    @Test
+    void restoresAudienceOfActiveRulesWhenAReplacedDeploymentIsAborted() {
+        deployRules("second", "north", "mobile");
+        deployRules("third", "north", "web");
+
+        applyAction("abort");
+
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @Test
+    void restoresAudienceOfActiveRulesWhenTheyAreDeployedAgain() {
+        deployRules("second", "north", "mobile");
+
+        deployRules("good");
+        applyAction("abort");
+
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @Test
+    void opensNoAbortedRulesToTheRestoredAudience() {
+        deployRules("good", "north", "mobile");
+        deployRules("second", "north");
+        runSeconds(20);
+
+        applyAction("abort");
+
+        assertThat(listVersionsOpenTo("mobile")).containsExactly(1);
+    }
+
+    @Test
+    void restoresNewRulesAndTheirAudienceOnceUnderANewStreamId() {
+        deployRules("second");
+        runSeconds(100);
+        StreamId exportedId = deployRules("third", "north", "mobile").streamId();
+        runSeconds(20);
+
+        MetadataView restored = restoreExport(Map.of());
+
+        RuleSetState state = RuleSetState.findIn(restored, "north").orElseThrow();
+        assertThat(state)
+                .isEqualTo(new RuleSetState(
+                        getState().tokenPolicy(),
+                        new StreamRecord(
+                                state.active().id(),
+                                "north",
+                                3,
+                                createRequest("third").rules(),
+                                false),
+                        null,
+                        1));
+        assertThat(state.active().id()).isNotEqualTo(exportedId);
+        assertThat(RuleSetRestore.restoreRuleSets(metadata.getView(), Map.of(), restored, new MetadataChanges()))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoresActiveRulesWithTheirOwnAudienceAfterRollback(boolean isExportOfLevel4) {
+        deployRules("second", "north", "mobile");
+        runSeconds(20);
+        applyAction("rollback");
+        if (isExportOfLevel4) {
+            metadata.update(getState().withoutRevisionPolicies()::writeTo).join();
+        }
+
+        RuleSetState state =
+                RuleSetState.findIn(restoreExport(Map.of()), "north").orElseThrow();
+
+        assertThat(state.active().version()).isEqualTo(1);
+        assertThat(state.tokenPolicy().audiences()).containsExactly("north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unchecked", "divided", "queued"})
+    void restoresUndecidedMigrationOnlyWithASelectedVersion(String situation) {
+        deployRules("second");
+        if (!situation.equals("unchecked")) {
+            runSeconds(2);
+        }
+        if (situation.equals("divided")) {
+            applyAction("set");
+        } else if (situation.equals("queued")) {
+            deployRules("third");
+        }
+
+        assertThatThrownBy(() -> restoreExport(Map.of())).hasMessageContaining("--rules-version north=VERSION");
+        assertThatThrownBy(() -> restoreExport(Map.of("north", 9))).hasMessageContaining("not version=9");
+        assertThat(restoreExport(Map.of("north", 2)).list(StreamRecord.TABLE))
+                .map(StreamRecord::version)
+                .containsExactly(2);
+    }
+
+    private MetadataView restoreExport(Map<String, Integer> versions) {
+        MetadataView backup = MetadataBackup.parseExport(MetadataBackup.exportMetadata(metadata.getView()));
+        return new FakeMetadata()
+                .update((current, changes) -> RuleSetRestore.restoreRuleSets(backup, versions, current, changes))
+                .join();
+    }
+
+    private List<Integer> listVersionsOpenTo(String audience) {
+        return getState().listVersions().stream()
+                .filter(stream -> getAudiences().contains(audience)
+                        && stream.findLatestTokenPolicy()
+                                .map(policy -> policy.audiences().contains(audience))
+                                .orElse(true))
+                .map(StreamRecord::version)
+                .toList();
     }
 
     private DeployResult deployRules(String column, String... audiences) {

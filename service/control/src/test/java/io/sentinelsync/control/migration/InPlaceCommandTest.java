@@ -3,15 +3,18 @@ package io.sentinelsync.control.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
 import io.sentinelsync.control.migration.RuleSets.DeployResult;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +113,71 @@ class InPlaceCommandTest {
 
         assertThat(applyAction("finish")).contains("Version 2 can no longer be rolled back.");
         assertThatThrownBy(() -> applyAction("rollback")).hasMessageContaining("has no migration");
+    }
+
+    @Test
+    void refusesAudienceWithRulesBelowFeatureLevel5() {
+        assertThatThrownBy(() -> ruleSets.deployRules("north", createRequest("second", List.of("other"), false), 0))
+                .hasMessageContaining("featureLevel=5");
+
+        ruleSets.deployRules("north", createRequest("first", List.of("other"), false), 0);
+        assertThat(getState().tokenPolicy().audiences()).containsExactly("other");
+    }
+
+    @Test
+    void opensNoEarlierRevisionToALaterAudience() {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("second");
+
+        ruleSets.deployRules("north", createRequest("second", List.of("north", "mobile"), false), 0);
+
+        assertThat(getState().active().tokenPolicies()).isEqualTo(Map.of(0, TokenPolicy.ofAudience("north")));
+        assertThat(getState()
+                        .updateHistory(history -> history.withPublished(1))
+                        .active()
+                        .tokenPolicies())
+                .isNull();
+        assertThatThrownBy(() -> applyAction("rollback")).hasMessageContaining("has no migration");
+    }
+
+    @Test
+    void refusesConfirmationOfRulesThatAreAbortedWhileItIsPlanned() {
+        deployRules("typo");
+        DeploymentPlanner abortingPlanner = Reflection.newProxy(DeploymentPlanner.class, (proxy, method, arguments) -> {
+            applyAction("abort");
+            return method.invoke(new ScriptedPlanner(), arguments);
+        });
+        var otherNode =
+                new RuleSets(metadata, (code, streamId, message) -> {}, name -> List.of(), abortingPlanner, "app");
+
+        assertThatThrownBy(
+                        () -> otherNode.controlMigration("north", new MigrationCommand("confirm", null, null), () -> 0))
+                .hasMessageContaining("changed concurrently");
+        assertThat(getState().active().rulesText()).contains("first");
+    }
+
+    @Test
+    void derivesRollbackWindowFromTheRequestedDurationOfTheMove() {
+        String rules = createRequest("second", null, false).rules();
+
+        ruleSets.deployRules("north", new DeployRequest(rules, null, null, null, false, false, 1800.0, null, false), 0);
+
+        assertThat(getState().candidate().getRollbackSeconds()).isEqualTo(1800);
+    }
+
+    @Test
+    void compilesAndReplacesQualifiedRulesAfterTheDatabaseIsRenamed() {
+        String rules = createRequest("second", null, false).rules().replace("jobs", "app.jobs");
+        ruleSets.deployRules("north", new DeployRequest(rules, null, null, null, false, false, null, null, false), 0);
+        var renamed = new RuleSets(
+                metadata, (code, streamId, message) -> {}, name -> List.of(), new ScriptedPlanner(), "renamed");
+
+        StreamRecord stream = getState().active();
+        assertThat(stream.compileRules(stream.getLatestRules(), "renamed").getFingerprint())
+                .isEqualTo(stream.compileRules(stream.getLatestRules(), "app").getFingerprint());
+        assertThat(renamed.deployRules("north", createRequest("third", null, false), 0)
+                        .version())
+                .isEqualTo(3);
     }
 
     private void setFeatureLevel(FeatureLevel level) {

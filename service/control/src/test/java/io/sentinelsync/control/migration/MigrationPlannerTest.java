@@ -12,6 +12,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MigrationPlannerTest {
     private static final StreamRecord OLD = new StreamRecord(new StreamId(1), "north", 1, "old rules", false);
@@ -140,6 +143,65 @@ class MigrationPlannerTest {
 
         assertThat(state.listStreams())
                 .containsExactly(new StreamRecord(new StreamId(3), "north", 2, "old rules", false));
+    }
+
+    @Test
+    void retiresLostOldStreamWhenAllUsersAreOnAManualCandidate() {
+        setPercent(100);
+        lostStreams.add(OLD.id());
+        runSeconds(30);
+
+        assertThat(state.listStreams()).containsExactly(NEW);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"finish, new rules", "abort, old rules"})
+    void keepsDividedUsersOnTheirVersionsAfterLossOfOldStreamUntilTheOperatorDecides(
+            String action, String expectedRules) {
+        setPercent(50);
+        lostStreams.add(OLD.id());
+        runSeconds(30);
+        assertThat(state.listStreams()).containsExactlyInAnyOrder(OLD, NEW);
+        assertThat(state.candidate().permille()).isEqualTo(500);
+
+        applyAction(action);
+        runSeconds(30);
+        assertThat(state.listStreams()).map(StreamRecord::rulesText).containsExactly(expectedRules);
+        assertThat(lostStreams).doesNotContain(state.active().id());
+    }
+
+    @Test
+    void returnsNoUserToOldRulesWhenCandidateIsLostInTheRollbackWindow() {
+        runSeconds(11);
+        lostStreams.add(NEW.id());
+        laggingStreams.add(new StreamId(3));
+        for (int second = 0; second < 30; second++) {
+            runSeconds(1);
+            assertThat(state.candidate().permille()).isEqualTo(1000);
+        }
+        assertThat(state.checkpointLowerBound()).isEqualTo(FINAL_CHECKPOINT_ID);
+
+        laggingStreams.clear();
+        runSeconds(30);
+        assertThat(state.listStreams())
+                .containsExactly(new StreamRecord(new StreamId(3), "north", 3, "new rules", false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void keepsPaceWhenCandidateIsRebuilt(int secondsBeforeLoss) {
+        runSeconds(secondsBeforeLoss);
+        lostStreams.add(NEW.id());
+        laggingStreams.add(new StreamId(3));
+        runSeconds(30);
+
+        assertThat(state.candidate().stream().id()).isEqualTo(new StreamId(3));
+        assertThat(state.candidate().migration().pace()).isEqualTo(new Migration.Pace(10, 5));
+    }
+
+    private void setPercent(double percent) {
+        state = new MigrationCommand("set", percent, null).applyTo(state, List.of());
+        runSeconds(10);
     }
 
     private void applyAction(String action) {

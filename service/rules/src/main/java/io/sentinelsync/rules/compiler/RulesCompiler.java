@@ -33,6 +33,7 @@ public final class RulesCompiler {
 
     private final RulesFile file;
     private final String database;
+    private final boolean checksQualifiers;
     private final Node root;
     private final Map<String, Node> sections;
     private final RulesConfig config;
@@ -41,9 +42,10 @@ public final class RulesCompiler {
     private final Set<Diagnostic> warnings = new LinkedHashSet<>();
     private long totalSqlLength;
 
-    private RulesCompiler(RulesFile file, String database) {
+    private RulesCompiler(RulesFile file, String database, boolean checksQualifiers) {
         this.file = file;
         this.database = database;
+        this.checksQualifiers = checksQualifiers;
         root = file.parseRoot();
         sections = file.readMapping(root, "the rules file", "config", "streams", "with", "bucket_definitions");
         config = RulesConfig.readConfig(file, sections.get("config"), this::addWarning);
@@ -56,7 +58,13 @@ public final class RulesCompiler {
      * @throws RulesException if the text has any error
      */
     public static CompiledRules compileRules(String text, String fileName, String database) {
-        return new RulesCompiler(new RulesFile(text, fileName), database).compileSections();
+        return new RulesCompiler(new RulesFile(text, fileName), database, !database.equals(SyncRules.ANY_DATABASE))
+                .compileSections();
+    }
+
+    /** Like {@link #compileRules}, but accepts any qualifier, because {@code database} can have been renamed since the deployment. */
+    public static CompiledRules compileDeployedRules(String text, String fileName, String database) {
+        return new RulesCompiler(new RulesFile(text, fileName), database, false).compileSections();
     }
 
     private CompiledRules compileSections() {
@@ -235,6 +243,7 @@ public final class RulesCompiler {
                 new QueryOptions(
                         dialect,
                         database,
+                        checksQualifiers,
                         config.hasFixedJsonExtract(),
                         commonTables,
                         (message, offset) -> warnings.add(file.createDiagnostic(node, offset, message))));

@@ -1,6 +1,5 @@
 package io.sentinelsync.rules.compiler;
 
-import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.BoundSelect.Item;
 import io.sentinelsync.rules.compiler.BoundSelect.Output;
 import io.sentinelsync.rules.compiler.Scope.Relation;
@@ -72,6 +71,7 @@ final class SelectBinder {
         var isolatedOptions = new QueryOptions(
                 options.dialect(),
                 options.database(),
+                options.checksQualifiers(),
                 options.hasFixedJsonExtract(),
                 Map.of(),
                 (message, offset) -> {});
@@ -178,8 +178,7 @@ final class SelectBinder {
     }
 
     private void checkDatabase(SqlToken schema) {
-        if (!parsePattern(schema).matchesCollection(options.database())
-                && !options.database().equals(SyncRules.ANY_DATABASE)) {
+        if (options.checksQualifiers() && !parsePattern(schema).matchesCollection(options.database())) {
             throw schema.createError(
                     "The query reads database %s, but only database '%s' is replicated. Remove the qualifier."
                             .formatted(schema.image(), options.database()));

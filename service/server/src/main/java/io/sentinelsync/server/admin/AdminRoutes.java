@@ -4,7 +4,6 @@ import com.google.common.io.Resources;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sentinelsync.admin.AdminMessages.Outcome;
 import io.sentinelsync.admin.AdminMessages.ResnapshotConfirmation;
-import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.admin.AdminMessages.SourceMove;
 import io.sentinelsync.admin.AdminMessages.Takeover;
 import io.sentinelsync.cluster.ClusterEvent;
@@ -179,7 +178,10 @@ public final class AdminRoutes {
                 }));
         router.addRoute(
                 "GET /admin/metadata", request -> new Response(200, "application/json", restore.createExport()));
-        router.addRoute("PUT /admin/metadata", request -> new RestoreResult(restore.restoreExport(request.body())));
+        router.addRoute(
+                "PUT /admin/metadata",
+                request -> restore.restoreExport(
+                        request.body(), request.parameters().getOrDefault("versions", "")));
         SourceCommands source = sentinel.createSourceCommands();
         router.addRoute(
                 "POST /admin/source/move",

@@ -1,16 +1,25 @@
 package io.sentinelsync.server.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.control.migration.RuleSetRestore;
+import io.sentinelsync.control.migration.RuleSetRestore.RestoredVersion;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.service.SentinelService;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 
 /** Exports the metadata, and restores an export with checkpoints above all that its cluster has issued. Methods block. */
 final class MetadataRestore {
@@ -40,24 +49,44 @@ final class MetadataRestore {
         return MetadataBackup.exportMetadata(metadataView.applyChanges(metadataView.getVersion(), changes));
     }
 
-    /** Returns the names of the restored rule sets. */
-    List<String> restoreExport(Bytes export) {
+    /** {@code versions} are the operator's choices, as {@code NAME=VERSION} separated by commas. */
+    RestoreResult restoreExport(Bytes export, String versions) {
+        Map<String, Integer> requestedVersions = parseVersions(versions);
         MetadataView backup = MetadataBackup.parseExport(export);
         MetadataView initial = metadata.readLatest().join();
-        // An incomplete export fails here, before anything has changed.
-        MetadataBackup.restoreRuleSets(backup, initial, new MetadataChanges());
+        // An incomplete or ambiguous export fails here, before anything has changed.
+        RuleSetRestore.restoreRuleSets(backup, requestedVersions, initial, new MetadataChanges());
         if (sentinel.findRefusal().isPresent() || !isAboveExport(initial, backup)) {
             SentinelEpoch epoch = sentinel.takeOverSource(SentinelEpoch.readFrom(backup), false);
             metadata.update((current, changes) -> changes.put(RESTORED_EPOCH, epoch))
                     .join();
         }
-        List<String> restoredNames = new CopyOnWriteArrayList<>();
+        List<RestoredVersion> restoredVersions = new CopyOnWriteArrayList<>();
         metadata.update((current, changes) -> {
-                    restoredNames.clear();
-                    restoredNames.addAll(MetadataBackup.restoreRuleSets(backup, current, changes));
+                    restoredVersions.clear();
+                    restoredVersions.addAll(
+                            RuleSetRestore.restoreRuleSets(backup, requestedVersions, current, changes));
                 })
                 .join();
-        return restoredNames;
+        return new RestoreResult(
+                restoredVersions.stream().map(RestoredVersion::ruleSet).toList(),
+                restoredVersions.stream().map(RestoredVersion::formatMessage).collect(Collectors.joining(" ")));
+    }
+
+    private static Map<String, Integer> parseVersions(String versions) {
+        Map<String, Integer> versionsByRuleSet = new HashMap<>();
+        for (String entry : Splitter.on(',').omitEmptyStrings().split(versions)) {
+            checkArgument(
+                    entry.matches("[^=]+=[0-9]{1,9}"),
+                    "versions has the entry \"%s\", which is not NAME=VERSION.",
+                    entry);
+            String[] nameAndVersion = entry.split("=", 2);
+            checkArgument(
+                    versionsByRuleSet.put(nameAndVersion[0], Integer.valueOf(nameAndVersion[1])) == null,
+                    "versions names ruleSet=%s twice.",
+                    nameAndVersion[0]);
+        }
+        return versionsByRuleSet;
     }
 
     /** A takeover makes running streams re-snapshot, so it is omitted where this returns true. */

@@ -1,0 +1,137 @@
+package io.sentinelsync.control.migration;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.control.migration.RuleSetState.Candidate;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Restores one version of each rule set of an export, together with the token policy for which it was deployed. */
+public final class RuleSetRestore {
+    /** {@code omittedVersions} are the export's other versions of the rule set. */
+    public record RestoredVersion(String ruleSet, int version, List<Integer> omittedVersions) {
+        public String formatMessage() {
+            return "Rule set %s has version %d.".formatted(ruleSet, version)
+                    + (omittedVersions.isEmpty()
+                            ? ""
+                            : " Its versions %s were not restored.".formatted(omittedVersions));
+        }
+    }
+
+    private RuleSetRestore() {}
+
+    /**
+     * Adds to {@code changes} each rule set of {@code backup} that {@code current} lacks. Streams get new IDs, because
+     * clients hold the old IDs' history. Nodes and placement describe the old machines and are not restored.
+     *
+     * @param requestedVersions the operator's choices by rule set, which an undecided migration requires
+     */
+    public static List<RestoredVersion> restoreRuleSets(
+            MetadataView backup,
+            Map<String, Integer> requestedVersions,
+            MetadataView current,
+            MetadataChanges changes) {
+        requestedVersions
+                .keySet()
+                .forEach(name -> checkArgument(
+                        backup.get(RuleSetRecord.TABLE.getKey(name)).isPresent(),
+                        "The export has no ruleSet=%s.",
+                        name));
+        List<RestoredVersion> restored = new ArrayList<>();
+        for (RuleSetRecord routing : backup.list(RuleSetRecord.TABLE)) {
+            String name = routing.name();
+            if (current.get(RuleSetRecord.TABLE.getKey(name)).isPresent()) {
+                continue;
+            }
+            RuleSetState state = readState(backup, name);
+            List<Integer> versions =
+                    state.listVersions().stream().map(StreamRecord::version).toList();
+            Integer requestedVersion = requestedVersions.get(name);
+            StreamRecord stream = (requestedVersion == null
+                            ? findFinalVersion(state)
+                            : findVersion(state, requestedVersion))
+                    .orElseThrow(() -> createRefusal(
+                            "The export has versions=%s of ruleSet=%s, and %s. Remedy: select one with `--rules-version %s=VERSION`."
+                                    .formatted(
+                                            versions,
+                                            name,
+                                            requestedVersion == null
+                                                    ? "does not determine which of them all users get"
+                                                    : "not version=" + requestedVersion,
+                                            name)));
+            RulesCompiler.compileRules(stream.rulesText(), name, SyncRules.ANY_DATABASE);
+            TokenPolicyChange held = state.getHeldPolicyChange();
+            TokenPolicy policy = held != null && stream.id().equals(held.streamId())
+                    ? held.requested()
+                    : state.getDeployedPolicy(stream);
+            policy.checkAssignable(current.applyChanges(current.getVersion(), changes), name);
+            StreamId id = StreamId.generate(ThreadLocalRandom.current());
+            new RuleSetState(
+                            policy,
+                            new StreamRecord(id, name, stream.version(), stream.rulesText(), false),
+                            null,
+                            Math.max(state.checkpointLowerBound(), DeletedCheckpoints.readHighestId(current)))
+                    .writeTo(current, changes);
+            restored.add(new RestoredVersion(
+                    name,
+                    stream.version(),
+                    versions.stream()
+                            .filter(version -> version != stream.version())
+                            .toList()));
+        }
+        return restored;
+    }
+
+    private static RuleSetState readState(MetadataView backup, String name) {
+        try {
+            return RuleSetState.findIn(backup, name).orElseThrow();
+        } catch (NoSuchElementException e) {
+            throw createRefusal("The export lacks a stream or the migration of ruleSet=%s.".formatted(name));
+        }
+    }
+
+    /** Prefers the later stream, because a queued deployment can have the number of a version that is being discarded. */
+    private static Optional<StreamRecord> findVersion(RuleSetState state, int version) {
+        return state.listVersions().stream()
+                .filter(stream -> stream.version() == version)
+                .reduce((earlier, later) -> later);
+    }
+
+    /** Returns the version that all users get without a further command or check, if there is one. */
+    private static Optional<StreamRecord> findFinalVersion(RuleSetState state) {
+        Candidate candidate = state.candidate();
+        if (candidate == null) {
+            return Optional.of(state.active());
+        }
+        if (candidate.migration().queued() != null) {
+            return Optional.empty();
+        }
+        int finalPermille = state.computeFinalPermille();
+        boolean isRebuild = candidate.stream().rulesText().equals(state.active().rulesText());
+        boolean isChecked =
+                candidate.highestPermille() > 0 || candidate.migration().confirmed() || isRebuild;
+        if (finalPermille == RuleSetRecord.ALL_USERS_PERMILLE && isChecked) {
+            return Optional.of(candidate.stream());
+        }
+        return finalPermille == 0 ? Optional.of(state.active()) : Optional.empty();
+    }
+
+    private static ServiceException createRefusal(String reason) {
+        return new ServiceException(ClusterError.METADATA_RESTORE_REFUSED, "Nothing was restored. " + reason);
+    }
+}
