@@ -9,19 +9,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Announces a checkpoint, in full or as a difference from the previous announcement. The line's write checkpoint always
+ * Announces a checkpoint, in full or as a difference from the previous announcement. The line's write checkpoint
  * equals its checkpoint ID, so the service need not store a write checkpoint for each client.
  *
+ * @param hasWriteCheckpoint if false, a client with unconfirmed edits does not apply the checkpoint
  * @param buckets all buckets, or the new and changed ones in a difference
  * @param streams null in a difference
  */
 public record CheckpointLine(
         long checkpointId,
+        boolean hasWriteCheckpoint,
         List<Bucket> buckets,
         List<String> removedBuckets,
-        @Nullable List<ResolvedStream> streams) implements SyncLine {
+        @Nullable List<ResolvedStream> streams)
+        implements SyncLine {
     /** A bucket at the checkpoint, under the name that clients see. */
     public record Bucket(String name, int checksum, int count, int priority, List<SubscriptionReason> reasons) {}
+
+    public CheckpointLine withoutWriteCheckpoint() {
+        return new CheckpointLine(checkpointId, false, buckets, removedBuckets, streams);
+    }
 
     @Override
     public int estimateSize() {
@@ -36,7 +43,9 @@ public record CheckpointLine(
     private void writeTo(DocumentWriter writer) {
         writer.startObject();
         writer.writeName("last_op_id").writeId(checkpointId);
-        writer.writeName("write_checkpoint").writeId(checkpointId);
+        if (hasWriteCheckpoint) {
+            writer.writeName("write_checkpoint").writeId(checkpointId);
+        }
         writer.writeName(streams == null ? "updated_buckets" : "buckets").startArray();
         for (Bucket bucket : buckets) {
             writeBucket(bucket, writer);

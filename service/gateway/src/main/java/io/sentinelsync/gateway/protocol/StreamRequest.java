@@ -21,11 +21,16 @@ public record StreamRequest(String clientId, Map<String, Long> positions, Reques
     }
 
     public int estimateRetainedBytes() {
-        int byteCount = context.claimsJson().length()
-                + context.connectionParametersJson().length();
+        int byteCount = estimateContextBytes(context);
         for (String bucket : positions.keySet()) {
             byteCount += ELEMENT_OVERHEAD_BYTES + bucket.length();
         }
+        return byteCount;
+    }
+
+    public static int estimateContextBytes(RequestContext context) {
+        int byteCount = context.claimsJson().length()
+                + context.connectionParametersJson().length();
         for (Subscription subscription : context.subscriptions()) {
             byteCount += ELEMENT_OVERHEAD_BYTES
                     + subscription.stream().length()

@@ -166,7 +166,7 @@ final class BucketSelection {
         if (!isFull && !isRequired && updatedBuckets.isEmpty() && removedBuckets.isEmpty()) {
             return null;
         }
-        return new CheckpointLine(checkpointId, updatedBuckets, removedBuckets, isFull ? streams : null);
+        return new CheckpointLine(checkpointId, true, updatedBuckets, removedBuckets, isFull ? streams : null);
     }
 
     UserInspection.Request describeRequest() {

@@ -15,8 +15,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,7 @@ final class BucketState {
 
     private static final int MIN_WIDELY_SHARED_SUBSCRIBERS = 32;
 
-    private static final Pattern CLIENT_NAME_PREFIX = Pattern.compile("[0-9a-f]{12}#");
+    private static final Pattern CLIENT_NAME_PREFIX = Pattern.compile("([0-9a-f]{12})#");
 
     private final StreamView view;
     private final String name;
@@ -62,9 +64,10 @@ final class BucketState {
         this.clientName = Buckets.isLookup(name) ? name : view.getStreamId() + "#" + name;
     }
 
-    /** Returns whether {@code clientName} starts with a generated stream ID, unlike another service's bucket names. */
-    static boolean hasStreamPrefix(String clientName) {
-        return CLIENT_NAME_PREFIX.matcher(clientName).lookingAt();
+    /** Returns the generated stream ID with which {@code clientName} starts. Another service's bucket names have none. */
+    static Optional<String> findStreamPrefix(String clientName) {
+        Matcher matcher = CLIENT_NAME_PREFIX.matcher(clientName);
+        return matcher.lookingAt() ? Optional.of(matcher.group(1)) : Optional.empty();
     }
 
     StreamView getView() {

@@ -230,7 +230,7 @@ final class CheckpointTransfer {
             return Result.UNCHANGED;
         }
         session.recordAnnouncement(getCheckpointId());
-        addLine(line);
+        addLine(session.isWriteCheckpoint(getCheckpointId()) ? line : line.withoutWriteCheckpoint());
         pendingCursors = new ArrayDeque<>(line.buckets().size());
         for (BucketCursor cursor : selection.getCursors()) {
             if (cursor.hasUnsentOperations()) {

@@ -36,6 +36,10 @@ final class FanOutPacer {
         }
     }
 
+    void schedulePaced(Session session) {
+        pacedSessions.add(session);
+    }
+
     void removeSession(Session session) {
         pacedSessions.remove(session);
     }

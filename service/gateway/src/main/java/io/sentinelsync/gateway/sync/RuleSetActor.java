@@ -11,6 +11,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.UserInspection;
+import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.stream.ObservedRequest;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -107,13 +107,14 @@ public final class RuleSetActor {
     }
 
     /** Opens a sync stream. Refusals are reported to {@code output}. The caller must close the session. */
-    public Session openSession(long userKey, StreamRequest request, SessionOutput output) {
-        var session = new Session(this, userKey, request, output);
+    public Session openSession(AuthenticatedUser user, StreamRequest request, SessionOutput output) {
+        var session = new Session(this, user, request, output);
+        ClientOrigin origin = ClientOrigin.fromBucketNames(request.positions().keySet());
         // Registering first means that a checkpoint request is either below the heads read next or seen in the feed.
         Futures.logFailure(Futures.composeAsync(() -> registerSession(session), scheduler::executeInBackground)
-                .thenCompose(ignored -> requestCheckpointIfMoved(userKey, request))
                 .thenCompose(ignored -> environment.metadataReader().get())
-                .thenCompose(metadata -> readHeadsAndAdmit(session, metadata))
+                .thenCompose(metadata -> requestCheckpointIfMoved(session.getUserKey(), origin, metadata))
+                .thenCompose(metadata -> readHeadsAndAdmit(session, origin, metadata))
                 .exceptionallyAsync(
                         failure -> {
                             session.fail(ServiceException.from(failure));
@@ -166,14 +167,14 @@ public final class RuleSetActor {
 
     /**
      * Returns the requests of up to {@code maxCount} sessions. They are in the order of a hash of the user ID, so the time
-     * of a connect does not bias the sample. Large requests are omitted, which bounds the size of the result.
+     * of a connect does not bias the sample. Large contexts are omitted, which bounds the size of the result.
      */
     public CompletableFuture<List<RequestContext>> sampleUsers(int maxCount) {
         return CompletableFuture.supplyAsync(
                 () -> sessionsByUser.values().stream()
-                        .filter(session -> session.getWeight() == 1)
-                        .limit(maxCount)
                         .map(Session::getRequestContext)
+                        .filter(context -> StreamRequest.estimateContextBytes(context) < StreamRequest.BYTES_PER_WEIGHT)
+                        .limit(maxCount)
                         .toList(),
                 scheduler);
     }
@@ -293,17 +294,18 @@ public final class RuleSetActor {
     }
 
     /**
-     * Completes once the heads cover what a client that moves from another service may have seen or written there. That
-     * service's write checkpoint is below every ID here, so an older first checkpoint would revert the client's edits.
+     * Completes with current metadata once the heads cover what a client that moves from another service or rule set may have
+     * seen or written there. An older first checkpoint would revert the client's edits.
      */
-    private CompletableFuture<?> requestCheckpointIfMoved(long userKey, StreamRequest request) {
-        Set<String> bucketNames = request.positions().keySet();
-        return bucketNames.isEmpty() || bucketNames.stream().anyMatch(BucketState::hasStreamPrefix)
-                ? CompletableFuture.completedFuture(null)
-                : requestCheckpoint(userKey, false);
+    private CompletableFuture<MetadataView> requestCheckpointIfMoved(
+            long userKey, ClientOrigin origin, MetadataView metadata) {
+        return origin.isForeign(name, metadata)
+                ? requestCheckpoint(userKey, false)
+                        .thenCompose(ignored -> environment.metadataReader().get())
+                : CompletableFuture.completedFuture(metadata);
     }
 
-    private CompletableFuture<Void> readHeadsAndAdmit(Session session, MetadataView metadata) {
+    private CompletableFuture<Void> readHeadsAndAdmit(Session session, ClientOrigin origin, MetadataView metadata) {
         RuleSetRecord routing = metadata.get(RuleSetRecord.TABLE.getKey(name))
                 .orElseThrow(() ->
                         GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
@@ -312,7 +314,10 @@ public final class RuleSetActor {
                 .thenAcceptAsync(
                         bound -> {
                             applyRouting(metadata);
-                            router.admitSession(session, bound.checkpointId(), bound.heads());
+                            router.admitSession(
+                                    session,
+                                    Math.max(bound.checkpointId(), origin.computeDeletedStreamBound(metadata)),
+                                    bound.heads());
                         },
                         scheduler::executeInBackground);
     }
@@ -338,9 +343,7 @@ public final class RuleSetActor {
                             .forEach(session -> session.confirmCheckpoint(request.checkpointId()));
                 }
                 requests.observeRequest(view.getStreamId(), request);
-                if (router.observeCutoverRequest(view.getStreamId(), request)) {
-                    scheduleMisroutedSessions();
-                }
+                router.getCutoverRequests().observeRequest(view, request);
             }
         }
 

@@ -8,10 +8,12 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.UserInspection;
+import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.RulesError;
+import io.sentinelsync.stream.StreamHead;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session {
 
+    private static final int NO_REVISION = -1;
+    private static final long UNKNOWN_CHECKPOINT_ID = Long.MAX_VALUE;
+
     private final RuleSetActor actor;
+    private final AuthenticatedUser user;
     private final long userKey;
     private final int weight;
     private final int requestBytes;
@@ -33,6 +39,13 @@ public final class Session {
     private final BucketSelection selection;
     private SessionState state = SessionState.CONNECTING;
     private @Nullable StreamView view;
+    /** The revision of {@link #view} against which the token was checked. */
+    private int authorizedRevision = NO_REVISION;
+    /** The view whose stream has yet to commit a cutover request for this session. */
+    private @Nullable StreamView awaitedView;
+    /** The view to which this session may move, because its stream has committed that request. */
+    private @Nullable StreamView nextView;
+
     private @Nullable CheckpointTransfer transfer;
     private UserInspection.@Nullable Connection finalDescription;
     /** Set at once, so that no read starts while the release waits behind other background tasks. */
@@ -48,13 +61,20 @@ public final class Session {
     private long requiredCheckpointId;
     /** The highest answer to a checkpoint request of this user. */
     private long answeredCheckpointId;
+    /**
+     * A lower checkpoint is announced without a write checkpoint. A client that reports no bucket can hold a write checkpoint
+     * of another service, which every ID here exceeds, so only a checkpoint from after its connect may confirm its edits (P3).
+     */
+    private long firstWriteCheckpointId;
 
     private long completedCheckpointId;
     private long completedAtNanos;
 
-    Session(RuleSetActor actor, long userKey, StreamRequest request, SessionOutput output) {
+    Session(RuleSetActor actor, AuthenticatedUser user, StreamRequest request, SessionOutput output) {
         this.actor = actor;
-        this.userKey = userKey;
+        this.user = user;
+        this.userKey = user.computeUserKey();
+        this.firstWriteCheckpointId = request.positions().isEmpty() ? UNKNOWN_CHECKPOINT_ID : 0;
         this.weight = request.computeWeight();
         this.requestBytes = request.estimateRetainedBytes();
         this.clientId = request.clientId();
@@ -104,6 +124,10 @@ public final class Session {
         actor.getWorkLimiter().chargeWork(userKey, workUnits);
     }
 
+    AuthenticatedUser getUser() {
+        return user;
+    }
+
     long getUserKey() {
         return userKey;
     }
@@ -137,6 +161,25 @@ public final class Session {
             state = SessionState.WAITING_FOR_CHECKPOINT;
             minimumCheckpointId = firstCheckpointId;
             switchView(firstView);
+            actor.getScheduler().scheduleSession(this);
+        }
+    }
+
+    boolean isWriteCheckpoint(long checkpointId) {
+        return checkpointId >= firstWriteCheckpointId;
+    }
+
+    /** Reports that the stream of {@link #awaitedView} has committed this session's cutover request at {@code checkpointId}. */
+    void onCutoverCommitted(long checkpointId) {
+        nextView = awaitedView;
+        setAwaitedView(null);
+        if (firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID) {
+            firstWriteCheckpointId = checkpointId;
+            requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
+        }
+        if (nextView == view && answeredCheckpointId == 0) {
+            requireNonNull(view).schedulePaced(this);
+        } else {
             actor.getScheduler().scheduleSession(this);
         }
     }
@@ -245,7 +288,8 @@ public final class Session {
                 startResponseOnceResolved();
             }
         } catch (ServiceException e) {
-            if (ServiceException.hasCode(e, GatewayError.LIMIT_EXCEEDED)) {
+            if (ServiceException.hasCode(e, GatewayError.LIMIT_EXCEEDED)
+                    || ServiceException.hasCode(e, GatewayError.TOKEN_AUDIENCE_MISMATCH)) {
                 fail(e);
                 return;
             }
@@ -260,13 +304,54 @@ public final class Session {
         }
     }
 
-    private void advanceAdmitted() {
-        StreamView selectedView = actor.getRouter().selectView(this, requireNonNull(view));
-        if (selectedView != view) {
+    /** Moves to {@code routedView} if its stream has committed the cutover request, and returns whether the session is on it. */
+    private boolean followRouting(StreamView routedView) {
+        if (routedView != view) {
             abandonTransfer();
-            switchView(selectedView);
+            if (routedView == nextView) {
+                switchView(routedView);
+            }
         }
-        if (!selectedView.isServable()) {
+        nextView = null;
+        setAwaitedView(routedView != view || firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID ? routedView : null);
+        return routedView == view;
+    }
+
+    private void setAwaitedView(@Nullable StreamView newView) {
+        if (newView == awaitedView) {
+            return;
+        }
+        CutoverRequests cutoverRequests = actor.getRouter().getCutoverRequests();
+        if (awaitedView != null) {
+            cutoverRequests.removeWaiter(awaitedView, this);
+        }
+        awaitedView = newView;
+        if (newView != null) {
+            cutoverRequests.addWaiter(newView, this);
+        }
+    }
+
+    /**
+     * Checks the token once for each stream and revision that serve it, and throws if they refuse it. Returns false if the
+     * session must wait for a later head, against whose rules it is then checked.
+     */
+    private boolean authorizeHead(StreamView currentView) {
+        StreamHead head = currentView.getHead();
+        if (head.rules().published() != authorizedRevision) {
+            if (currentView.hasSupersededRules()) {
+                return false;
+            }
+            actor.getRouter().checkAccess(this, currentView, head.rules().published());
+            authorizedRevision = head.rules().published();
+        }
+        return true;
+    }
+
+    private void advanceAdmitted() {
+        StreamView selectedView = actor.getRouter().getRoutedView(this);
+        if (!followRouting(selectedView)) {
+            state = SessionState.WAITING_FOR_CHECKPOINT;
+        } else if (!selectedView.isServable() || !authorizeHead(selectedView)) {
             state = SessionState.WAITING_FOR_CHECKPOINT;
             selectedView.awaitCheckpoint(this);
         } else if (!output.isWritable()) {
@@ -369,6 +454,7 @@ public final class Session {
             view.removeSession(this);
         }
         view = newView;
+        authorizedRevision = NO_REVISION;
         if (newView != null) {
             newView.addSession(this);
         }

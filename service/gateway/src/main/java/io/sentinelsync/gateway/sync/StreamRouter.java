@@ -6,47 +6,37 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.sentinel.SentinelEpoch;
-import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.StreamHead;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Follows a rule set's routing record: keeps a view of each stream that may serve a client, and decides which one does.
  *
  * <p>A connected client moves only after the new stream has committed a cutover request that was sent after the routing
  * change. Without that wait, a stream that is stalled, or has not noticed a restore of the source, could complete a
- * high checkpoint that lacks a write which the other stream has confirmed.
+ * high checkpoint that lacks a write which the other stream has confirmed. Meanwhile the client receives nothing,
+ * because the rules of its previous stream no longer apply to it.
  */
 final class StreamRouter {
     /** How long a connect or a checkpoint request waits for a stream to which its user is not routed. */
     static final Duration UNROUTED_STREAM_TIMEOUT = Duration.ofMillis(500);
-
-    /** A cutover request is a checkpoint request of no user, because every stream of the rule set reports those in its feed. */
-    private static final long CUTOVER_USER_KEY = 0;
-
-    private static final int CUTOVER_RESEND_TICKS = 5;
 
     private final String name;
     private final SyncEnvironment environment;
     private final SessionScheduler scheduler;
     private final StreamView.Listener viewListener;
     private final Map<StreamId, StreamView> views = new LinkedHashMap<>();
-    private final Set<StreamId> streamsPastCutover = new HashSet<>();
-    private final Set<StreamId> streamsAwaitingCutover = new HashSet<>();
+    private final CutoverRequests cutoverRequests;
 
     private volatile RuleSetRecord routing;
     private SentinelEpoch epoch = SentinelEpoch.NONE;
     private long metadataVersion = -1;
-    private long cutoverNonce;
-    private int ticksSinceCutoverRequest;
-    private boolean isCheckpointRequested;
 
     StreamRouter(
             RuleSetRecord routing,
@@ -58,6 +48,7 @@ final class StreamRouter {
         this.environment = environment;
         this.scheduler = scheduler;
         this.viewListener = viewListener;
+        this.cutoverRequests = new CutoverRequests(name, environment);
     }
 
     /** Thread-safe, unlike the other methods. */
@@ -101,54 +92,50 @@ final class StreamRouter {
                 .forEach(StreamView::close);
         views.keySet().retainAll(servingStreams);
         updateRules(metadata);
-        cutoverNonce = environment.nonceSource().getAsLong();
-        streamsPastCutover.clear();
-        streamsAwaitingCutover.clear();
+        cutoverRequests.forEachWaiter((awaitedView, session) -> {
+            if (awaitedView != getRoutedView(session)) {
+                scheduler.scheduleSession(session);
+            }
+        });
         return true;
     }
 
     /**
-     * Admits {@code session} at a checkpoint no lower than any that its user can have seen (I7).
+     * Admits {@code session} at a checkpoint no lower than any that its user can have seen (I7). Throws
+     * TOKEN_AUDIENCE_MISMATCH unless the rules that serve the user accept the token.
      *
      * @param minimumCheckpointId the result of {@link AdmissionBounds}
      * @param heads the heads from which it was computed
      */
     void admitSession(Session session, long minimumCheckpointId, Map<StreamId, StreamHead> heads) {
-        StreamView firstView = getView(routing.getRoutedStream(session.getUserKey()));
-        StreamHead routedHead = heads.getOrDefault(firstView.getStreamId(), StreamHead.INITIAL);
-        if (routedHead.checkpointId() < minimumCheckpointId) {
-            if (routedHead.hasIncompleteSnapshot()) {
-                // The routed stream cannot reach the minimum until its snapshot ends, so start on the one that has.
-                firstView = views.values().stream()
-                        .filter(view -> heads.getOrDefault(view.getStreamId(), StreamHead.INITIAL)
-                                        .checkpointId()
-                                >= minimumCheckpointId)
-                        .findFirst()
-                        .orElse(firstView);
-            } else if (!isCheckpointRequested) {
-                // An idle stream would otherwise pass the minimum only at its next keepalive.
-                isCheckpointRequested = true;
-                environment
-                        .sentinel()
-                        .requestCheckpoint(
-                                name,
-                                CUTOVER_USER_KEY,
-                                environment.nonceSource().getAsLong());
-            }
+        StreamView routedView = getRoutedView(session);
+        StreamHead routedHead = heads.getOrDefault(routedView.getStreamId(), routedView.getHead());
+        checkAccess(session, routedView, routedHead.rules().published());
+        if (routedHead.checkpointId() < minimumCheckpointId && !routedHead.hasIncompleteSnapshot()) {
+            // An idle stream would otherwise pass the minimum only at its next keepalive.
+            cutoverRequests.scheduleRequest();
         }
-        session.startSync(firstView, minimumCheckpointId);
+        session.startSync(routedView, minimumCheckpointId);
     }
 
-    /** Returns the routed view of {@code session} if it may move there, and otherwise {@code currentView}. */
-    StreamView selectView(Session session, StreamView currentView) {
-        StreamView routedView = getView(routing.getRoutedStream(session.getUserKey()));
-        if (routedView == currentView || streamsPastCutover.contains(routedView.getStreamId())) {
-            return routedView;
+    /** Throws TOKEN_AUDIENCE_MISMATCH unless both the rule set and {@code revision} of {@code view} accept the session's token. */
+    void checkAccess(Session session, StreamView view, int revision) {
+        session.getUser().checkPolicy(name, routing.tokenPolicy());
+        if (!view.findTokenPolicy(revision)
+                .map(session.getUser()::satisfiesPolicy)
+                .orElse(true)) {
+            throw GatewayError.TOKEN_AUDIENCE_MISMATCH.createException(
+                    "The version of ruleSet=%s that serves this user was deployed for another audience or required claim than the token with aud=%s has."
+                            .formatted(name, session.getUser().audiences()));
         }
-        if (streamsAwaitingCutover.add(routedView.getStreamId())) {
-            sendCutoverRequest();
-        }
-        return currentView;
+    }
+
+    StreamView getRoutedView(Session session) {
+        return getView(routing.getRoutedStream(session.getUserKey()));
+    }
+
+    CutoverRequests getCutoverRequests() {
+        return cutoverRequests;
     }
 
     /** Returns whether {@code streamId} has a fence according to this node's copy of the metadata, which can be stale. */
@@ -157,33 +144,16 @@ final class StreamRouter {
     }
 
     boolean isMisrouted(Session session) {
-        return session.getView() != getView(routing.getRoutedStream(session.getUserKey()));
-    }
-
-    /** Returns whether {@code request} is the cutover request and lets sessions move to {@code streamId}. */
-    boolean observeCutoverRequest(StreamId streamId, ObservedRequest request) {
-        if (request.nonce() != cutoverNonce) {
-            return false;
-        }
-        streamsPastCutover.add(streamId);
-        return streamsAwaitingCutover.remove(streamId);
+        return session.getView() != getRoutedView(session);
     }
 
     void onTick() {
-        isCheckpointRequested = false;
-        if (!streamsAwaitingCutover.isEmpty() && ++ticksSinceCutoverRequest >= CUTOVER_RESEND_TICKS) {
-            sendCutoverRequest();
-        }
+        cutoverRequests.onTick();
         views.values().forEach(StreamView::onTick);
     }
 
     private void updateRules(MetadataView metadata) {
         views.forEach((streamId, view) ->
                 metadata.get(StreamRecord.TABLE.getKey(streamId)).ifPresent(view::updateRules));
-    }
-
-    private void sendCutoverRequest() {
-        ticksSinceCutoverRequest = 0;
-        environment.sentinel().requestCheckpoint(name, CUTOVER_USER_KEY, cutoverNonce);
     }
 }

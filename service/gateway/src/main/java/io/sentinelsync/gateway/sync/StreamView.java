@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.StreamId;
@@ -23,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -60,6 +62,7 @@ final class StreamView implements BucketListener {
 
     private final BucketFeed feed;
     private StreamHead head = StreamHead.INITIAL;
+    private @Nullable StreamRecord streamRecord;
     private boolean hasHead;
     private boolean isClosed;
     private boolean isSendScheduled;
@@ -109,13 +112,30 @@ final class StreamView implements BucketListener {
         return requireNonNull(resolvers.findResolver(head.rules().published()));
     }
 
+    /** See {@link StreamRecord#findTokenPolicy}. */
+    Optional<TokenPolicy> findTokenPolicy(int revision) {
+        return Optional.ofNullable(streamRecord).flatMap(stream -> stream.findTokenPolicy(revision));
+    }
+
+    /** Returns whether the metadata has dropped the head's revision and its token policy, because a later one is published. */
+    boolean hasSupersededRules() {
+        return streamRecord != null
+                && head.rules().published() < streamRecord.listRules().get(0).revision();
+    }
+
     void updateRules(StreamRecord stream) {
+        streamRecord = stream;
         resolvers.updateRules(stream, head.rules().published());
     }
 
     /** Schedules {@code session} at the next checkpoint, whether or not that affects it. */
     void awaitCheckpoint(Session session) {
         checkpointWaiters.add(session);
+    }
+
+    /** Schedules {@code session} at one of the next ticks, for a checkpoint that many sessions can need at once. */
+    void schedulePaced(Session session) {
+        fanOutPacer.schedulePaced(session);
     }
 
     Set<Session> getSessions() {

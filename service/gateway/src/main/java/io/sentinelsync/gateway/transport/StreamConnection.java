@@ -117,7 +117,7 @@ abstract class StreamConnection implements SessionOutput {
         }
         ruleSet = caller.actor().getName();
         context.connections().addStream(this);
-        Session opened = caller.actor().openSession(caller.user().computeUserKey(), request, this);
+        Session opened = caller.actor().openSession(caller.user(), request, this);
         session = opened;
         channel.closeFuture().addListener(ignored -> {
             context.connections().removeStream(this);

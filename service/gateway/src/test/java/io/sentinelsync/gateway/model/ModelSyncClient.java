@@ -27,12 +27,21 @@ public final class ModelSyncClient {
     private boolean hasAnnouncement;
     private long announcedCheckpointId;
     private long checkpointId;
+    private long writeCheckpointId;
+    /** True on a connection that reported no bucket, until its first write checkpoint. */
+    private boolean mayLackWriteCheckpoint = true;
+
     private Map<String, String> rows = Map.of();
     private Set<String> streamPrefixes = Set.of();
     private int operationCount;
 
     public long getCheckpointId() {
         return checkpointId;
+    }
+
+    /** Returns the last completed checkpoint that had a write checkpoint. */
+    public long getWriteCheckpointId() {
+        return writeCheckpointId;
     }
 
     /** Returns the content by "table/id" at the last completed checkpoint. */
@@ -56,6 +65,7 @@ public final class ModelSyncClient {
     /** Starts a connection and returns its request body. */
     public String createRequest() {
         hasAnnouncement = false;
+        mayLackWriteCheckpoint = storedBuckets.isEmpty();
         return Json.encode(Map.of(
                         "client_id",
                         "client-1",
@@ -103,7 +113,10 @@ public final class ModelSyncClient {
                 .isTrue();
         long id = Long.parseLong(checkpoint.required("last_op_id").textValue());
         assertThat(id).as("checkpoint ID (I7)").isGreaterThanOrEqualTo(announcedCheckpointId);
-        assertThat(checkpoint.required("write_checkpoint").textValue()).isEqualTo(Long.toString(id));
+        mayLackWriteCheckpoint &= !checkpoint.has("write_checkpoint");
+        if (!mayLackWriteCheckpoint) {
+            assertThat(checkpoint.required("write_checkpoint").textValue()).isEqualTo(Long.toString(id));
+        }
         announcedCheckpointId = id;
         buckets.forEach(bucket -> announcedChecksums.put(
                 bucket.required("bucket").asText(), bucket.required("checksum").intValue()));
@@ -145,6 +158,9 @@ public final class ModelSyncClient {
                 .collect(Collectors.toSet());
         assertThat(streamPrefixes).as("streams in one checkpoint").hasSizeLessThan(2);
         checkpointId = announcedCheckpointId;
+        if (!mayLackWriteCheckpoint) {
+            writeCheckpointId = checkpointId;
+        }
         rows = new TreeMap<>();
         for (StoredBucket bucket : storedBuckets.values()) {
             bucket.afterOpId = checkpointId;

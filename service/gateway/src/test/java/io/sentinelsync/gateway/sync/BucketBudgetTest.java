@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.LimitOverrides;
+import io.sentinelsync.gateway.auth.AuthenticatedUser;
+import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.Subscription;
-import io.sentinelsync.stream.ObservedRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -118,7 +119,9 @@ class BucketBudgetTest {
                     .actors
                     .get(0)
                     .openSession(
-                            ObservedRequest.computeUserKey(userId), new StreamRequest("", Map.of(), context), this);
+                            new AuthenticatedUser(userId, List.of(ModelCluster.AUDIENCE), Long.MAX_VALUE, "{}"),
+                            new StreamRequest("", Map.of(), context),
+                            this);
         }
 
         @Override

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelStream;
 import io.sentinelsync.stream.ObservedRequest;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,13 +94,13 @@ class MigrationTest {
     }
 
     @Test
-    void startsMovedUserOnTheOldStreamWhileTheNewOneResnapshots() {
+    void withholdsOldStreamFromMovedUserWhileTheNewOneResnapshots() {
         routeToNewStream(1000);
         newStream.startResnapshot();
         simulation.publishCheckpoint();
 
         SimulatedClient ana = simulation.connectClient("ana");
-        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+        assertThat(ana.receivedWrites).isEmpty();
         newStream.finishResnapshot();
         simulation.publishCheckpoint();
         simulation.publishCheckpoint();
@@ -136,6 +139,72 @@ class MigrationTest {
         simulation.publishCheckpoint();
 
         assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
+    }
+
+    @Test
+    void withholdsRolledBackStreamFromNewClientWhileTheOldOneResnapshots() {
+        routeToNewStream(1000);
+        routeToNewStream(0);
+        oldStream.startResnapshot();
+        simulation.publishCheckpoint();
+
+        SimulatedClient ana = simulation.connectClient("ana");
+        assertThat(ana.receivedWrites).isEmpty();
+        oldStream.finishResnapshot();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+    }
+
+    @Test
+    void sendsNoRowOfRolledBackStreamWhileTheCutoverIsPending() {
+        routeToNewStream(1000);
+        SimulatedClient ana = simulation.connectClient("ana");
+        cluster.removeQuorum(oldStream);
+        routeToNewStream(0);
+
+        simulation.source.writeDocument("jobs", "2", "ana", "repair");
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getRows()).containsOnlyKeys("jobs/1");
+        cluster.restoreQuorum(oldStream);
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+        assertThat(ana.client.getRows()).containsKey("jobs/2");
+    }
+
+    @Test
+    void resumesClientWhoseMoveIsUndoneBeforeItsCutover() {
+        SimulatedClient ana = simulation.connectClient("ana");
+        cluster.removeQuorum(newStream);
+        routeToNewStream(1000);
+        simulation.source.writeDocument("jobs", "2", "ana", "repair");
+        simulation.publishCheckpoint();
+
+        routeToNewStream(0);
+
+        assertThat(ana.client.getRows()).containsKey("jobs/2");
+    }
+
+    @Test
+    void movesOnlyTheClientsOfACutoverRequestThatIsCommittedAfterTheNextRoutingStep() {
+        List<SimulatedClient> clients = Stream.of("ana", "ben")
+                .sorted(Comparator.comparingInt(MigrationTest::computeLowestPermille))
+                .map(simulation::connectClient)
+                .toList();
+        routeToNewStream(computeLowestPermille(clients.get(0).userId));
+        cluster.bumpSentinel();
+        routeToNewStream(1000);
+
+        commitEvents(newStream);
+
+        assertThat(clients)
+                .map(syncClient -> syncClient.client.getStreamId())
+                .containsExactly(newStream.getId(), oldStream.getId());
+    }
+
+    private static int computeLowestPermille(String userId) {
+        return Math.floorMod(ObservedRequest.computeUserKey(userId), 1000) + 1;
     }
 
     private void routeToNewStream(int permille) {

@@ -173,7 +173,7 @@ class RandomizedSyncTest {
                     assertThat(edit.answer().join())
                             .as("answer")
                             .isGreaterThan(edit.precedingCheckpointId())
-                            .isLessThanOrEqualTo(edit.syncClient().client.getCheckpointId());
+                            .isLessThanOrEqualTo(edit.syncClient().client.getWriteCheckpointId());
                 }
             }
         }

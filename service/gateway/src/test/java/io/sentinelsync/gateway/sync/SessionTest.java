@@ -48,14 +48,16 @@ class SessionTest {
     void sendsOneWriteToAffectedClientsOnlyWithoutReadingStorage() {
         SimulatedClient ana = simulation.connectClient("ana");
         SimulatedClient ben = simulation.connectClient("ben");
+        // A new client's second write has its first write checkpoint.
+        simulation.publishCheckpoint();
         int readCount = cluster.getStorageReadCount();
 
         source.writeDocument("jobs", "1", "ana", "inspect");
         simulation.publishCheckpoint();
 
         assertThat(ana.client.getRows()).containsOnlyKeys("jobs/1");
-        assertThat(ana.receivedWrites).hasSize(2);
-        assertThat(ben.receivedWrites).hasSize(1);
+        assertThat(ana.receivedWrites).hasSize(3);
+        assertThat(ben.receivedWrites).hasSize(2);
         assertThat(cluster.getStorageReadCount()).isEqualTo(readCount);
     }
 

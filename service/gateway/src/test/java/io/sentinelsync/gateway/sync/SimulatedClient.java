@@ -7,13 +7,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.auth.AuthenticatedUser;
+import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelSyncClient;
 import io.sentinelsync.gateway.protocol.Encoding;
 import io.sentinelsync.gateway.protocol.RequestParser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.rpc.RpcError;
-import io.sentinelsync.stream.ObservedRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,11 @@ final class SimulatedClient {
     final ModelSyncClient client = new ModelSyncClient();
     final String userId;
     final List<List<SyncLine>> receivedWrites = new ArrayList<>();
+
+    /** A failure that disconnects the client instead of failing the test. */
+    @Nullable
+    GatewayError expectedError;
+
     private final Simulation simulation;
     private @Nullable Connection connection;
     private boolean isPaused;
@@ -68,7 +75,14 @@ final class SimulatedClient {
             StreamRequest request = RequestParser.parseStreamRequest(
                     RequestParser.parseJson(client.createRequest().getBytes(UTF_8)),
                     Json.encode(Map.of("sub", userId)).toUtf8());
-            session = actor.openSession(ObservedRequest.computeUserKey(userId), request, this);
+            session = actor.openSession(
+                    new AuthenticatedUser(
+                            userId,
+                            List.of(ModelCluster.AUDIENCE),
+                            Long.MAX_VALUE,
+                            request.context().claimsJson()),
+                    request,
+                    this);
         }
 
         @Override
@@ -92,7 +106,8 @@ final class SimulatedClient {
         @Override
         public void failResponse(ServiceException failure) {
             simulation.scheduleTask(0, () -> {
-                if (!ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE)) {
+                if (!ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE)
+                        && (expectedError == null || !ServiceException.hasCode(failure, expectedError))) {
                     throw failure;
                 }
                 if (connection == this) {

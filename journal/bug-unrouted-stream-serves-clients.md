@@ -1,0 +1,15 @@
+# Clients were served by a stream to which they were not routed
+
+Found by an independent model tester.
+
+**Symptom.** While the serving stream re-snapshotted, a new client got the rolled-back rules and other users' rows. A model's review found the same
+for a connected client that awaited its cutover.
+
+**Cause.** Admission fell back to any stream that had reached the client's lower bound, and a session kept its previous stream until the cutover.
+
+**Fix.** A session gets rows only from its routed stream, and otherwise waits. Bucket names are client input, so they cannot select a stream.
+
+**Tests.** `MigrationTest.withholds*Resnapshots`, `sendsNoRowOfRolledBackStreamWhileTheCutoverIsPending`. The tester's reproduction on real processes
+was run once after the fix, and passed.
+
+**Cost.** While two versions exist, a connecting client can wait for a whole re-snapshot. A moving client pauses for one sentinel round trip.

@@ -1,0 +1,195 @@
+package io.sentinelsync.gateway.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.model.ModelCluster;
+import io.sentinelsync.gateway.model.ModelStream;
+import io.sentinelsync.rules.RequestContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which rules a token opens, and at which checkpoint a connecting client starts. */
+class AdmissionTest {
+    private static final TokenPolicy OTHER_POLICY = TokenPolicy.ofAudience("payroll");
+
+    private final Simulation simulation = new Simulation(3);
+    private final ModelCluster cluster = simulation.cluster;
+    private final ModelStream firstStream = simulation.firstStream;
+    private final SimulatedClient ana = new SimulatedClient(simulation, "ana");
+
+    @BeforeEach
+    void publishFirstRow() {
+        simulation.source.writeDocument("jobs", "1", "ana", "inspect");
+        simulation.publishCheckpoint();
+        ana.expectedError = GatewayError.TOKEN_AUDIENCE_MISMATCH;
+    }
+
+    @Test
+    void refusesTokenThatOnlyAStaleCopyOfTheMetadataAccepts() {
+        cluster.dropMetadataListeners();
+        routeWithOtherPolicy(firstStream);
+
+        connectClient();
+
+        assertThat(ana.isConnected()).isFalse();
+        assertThat(ana.receivedWrites).isEmpty();
+    }
+
+    @Test
+    void refusesTokenForWhichThePublishedRevisionWasNotDeployed() {
+        firstStream.changeRules();
+        restrictFirstRevision(firstStream);
+
+        connectClient();
+        assertThat(ana.isConnected()).isFalse();
+        assertThat(ana.receivedWrites).isEmpty();
+
+        firstStream.finishResnapshot();
+        simulation.publishCheckpoint();
+        connectClient();
+        assertThat(ana.client.getRows()).containsKey("jobs/1");
+    }
+
+    @Test
+    void endsSessionAtRollbackToRulesThatWereNotDeployedForItsToken() {
+        ModelStream candidate = cluster.createStream();
+        cluster.routeToCandidate(candidate, 1000);
+        restrictFirstRevision(firstStream);
+        simulation.publishCheckpoint();
+        connectClient();
+
+        cluster.routeToCandidate(candidate, 0);
+        restrictFirstRevision(firstStream);
+        simulation.deliverMessages();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.isConnected()).isFalse();
+        assertThat(ana.client.getStreamId()).isEqualTo(candidate.getId());
+    }
+
+    @Test
+    void endsSessionInsteadOfMovingItToAStreamOfAnotherAudience() {
+        connectClient();
+
+        routeWithOtherPolicy(cluster.createStream());
+        simulation.publishCheckpoint();
+
+        assertThat(ana.isConnected()).isFalse();
+        assertThat(ana.client.getStreamId()).isEqualTo(firstStream.getId());
+    }
+
+    @Test
+    void servesSessionOfRemovedAudienceOnlyUntilTheRulesChangeInPlace() {
+        connectClient();
+        routeWithOtherPolicy(firstStream);
+        simulation.source.writeDocument("jobs", "2", "ana", "repair");
+        long lastCheckpointId = simulation.publishCheckpoint();
+
+        firstStream.changeRules();
+        firstStream.finishResnapshot();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.isConnected()).isFalse();
+        assertThat(ana.client.getCheckpointId()).isEqualTo(lastCheckpointId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void withholdsLowerCheckpointFromClientOfAnotherRuleSet(boolean isItsStreamDeleted) {
+        var previousStream = new StreamId(1L << 45);
+        long seenCheckpointId = cluster.bumpSentinel();
+        cluster.putRuleSet(
+                isItsStreamDeleted
+                        ? new RuleSetRecord("south", OTHER_POLICY, new StreamId(1L << 46), null, 0, 0, seenCheckpointId)
+                        : new RuleSetRecord("south", OTHER_POLICY, previousStream, null, 0, 0, 0));
+        ana.client.addForeignBucket(previousStream + "#jobs");
+
+        connectClient();
+        assertThat(ana.receivedWrites).isEmpty();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getWriteCheckpointId()).isGreaterThan(seenCheckpointId);
+    }
+
+    @Test
+    void confirmsNoEditOfClientWithoutBucketsBeforeACheckpointFromAfterItsConnect() {
+        simulation.source.writeDocument("jobs", "2", "ana", "precedes the edit");
+        cluster.bumpSentinel();
+        simulation.source.writeDocument("jobs", "3", "ana", "confirmed by another service");
+
+        connectClient();
+        firstStream.consumeEvents(Integer.MAX_VALUE);
+        simulation.deliverMessages();
+        assertThat(ana.client.getRows()).containsOnlyKeys("jobs/1", "jobs/2");
+        assertThat(ana.client.getWriteCheckpointId()).isZero();
+
+        long expectedId = simulation.publishCheckpoint();
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
+    }
+
+    @Test
+    void sendsFirstWriteCheckpointEvenIfNoBucketChanges() {
+        connectClient();
+
+        long expectedId = simulation.publishCheckpoint();
+
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
+    }
+
+    @Test
+    void samplesUserWhoseRequestReportsManyBuckets() {
+        for (int index = 0; index < 500; index++) {
+            ana.client.addForeignBucket(firstStream.getId() + "#bucket" + index);
+        }
+        connectClient();
+
+        CompletableFuture<List<RequestContext>> sample =
+                simulation.actors.get(0).sampleUsers(10);
+        simulation.deliverMessages();
+
+        assertThat(sample.join()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "A request without buckets does not show the previous rule set; see journal/bug-lower-checkpoint-in-other-rule-set.md")
+    void withholdsLowerCheckpointFromClientOfAnotherRuleSetThatReportsNoBucket() {
+        long seenCheckpointId = cluster.bumpSentinel();
+        cluster.putRuleSet(
+                new RuleSetRecord("south", OTHER_POLICY, new StreamId(1L << 46), null, 0, 0, seenCheckpointId));
+
+        connectClient();
+
+        assertThat(ana.receivedWrites).isEmpty();
+    }
+
+    private void connectClient() {
+        ana.connectTo(simulation.actors.get(0));
+        simulation.deliverMessages();
+    }
+
+    private void routeWithOtherPolicy(ModelStream stream) {
+        cluster.putRuleSet(new RuleSetRecord("default", OTHER_POLICY, stream.getId(), null, 0, 0, 0));
+        simulation.deliverMessages();
+    }
+
+    private void restrictFirstRevision(ModelStream stream) {
+        var key = StreamRecord.TABLE.getKey(stream.getId());
+        cluster.update((metadata, changes) -> changes.put(
+                key,
+                metadata.get(key)
+                        .orElseThrow()
+                        .withTokenPolicies(revision -> revision == 0 ? Optional.of(OTHER_POLICY) : Optional.empty())));
+    }
+}
