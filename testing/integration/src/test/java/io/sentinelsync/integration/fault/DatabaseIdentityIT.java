@@ -94,6 +94,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         await().atMost(TIMEOUT)
                 .until(() -> !cluster.getAdmin()
                         .sendRequest("GET", "/admin/metadata", null)
+                        .requiredAt("/records/source")
                         .toString()
                         .contains("localhost"));
         MongoDatabase copy = otherServer.getClient().getDatabase(DATABASE);
