@@ -8,8 +8,8 @@ import io.sentinelsync.core.Bytes;
  * A client's position in a bucket.
  *
  * @param afterOpId the client has the operations up to this ID; 0 if it has none
- * @param continuation empty for a position that the client reported, otherwise from the page that ended at {@code
- *     afterOpId}. It is valid on every replica and at later read points. Without it, a download of rows older than the
+ * @param continuation the {@link DownloadState} of the page that ended at {@code afterOpId}, or empty if it is not
+ *     known. It is valid on every replica and at later read points. Without it, a download of rows older than the
  *     resume floor would restart with CLEAR at every page
  */
 public record BucketRange(String bucket, long afterOpId, Bytes continuation) {

@@ -62,6 +62,10 @@ public final class DataLine implements SyncLine {
         return after <= afterOpId && afterOpId < operations.get(0).opId();
     }
 
+    public boolean startsWithClear() {
+        return operations.get(0).kind() == Operation.Kind.CLEAR;
+    }
+
     @Override
     public int estimateSize() {
         return estimatedSize;

@@ -23,14 +23,31 @@ final class BucketCursor {
     /** Set between the pages of a storage download, which only storage can continue. */
     private @Nullable BucketRange nextRange;
 
+    /** The marker that the client stores for {@code nextRange}, if that range needs one. */
+    private @Nullable ResumeMarker marker;
+
     private boolean isAnnounced;
     private int announcedChecksum;
     private long announcedLastOpId;
 
-    BucketCursor(BucketState bucket, long afterOpId) {
+    /** {@code marker} is the one that the client reported for {@code afterOpId}. */
+    BucketCursor(BucketState bucket, long afterOpId, @Nullable ResumeMarker marker) {
         this.bucket = bucket;
         this.afterOpId = afterOpId;
         this.lastSentOpId = afterOpId == 0 ? 0 : UNKNOWN_OP_ID;
+        this.marker = marker;
+        this.nextRange = marker == null
+                ? null
+                : new BucketRange(bucket.getName(), afterOpId, marker.state().encode());
+    }
+
+    @Nullable
+    ResumeMarker getMarker() {
+        return marker;
+    }
+
+    void setMarker(@Nullable ResumeMarker marker) {
+        this.marker = marker;
     }
 
     BucketState getBucket() {

@@ -33,6 +33,7 @@ final class BucketSelection {
     /** Empty after the first announcement, on which the client deletes every bucket that is not listed. */
     private Map<String, Long> reportedPositions;
 
+    private Map<String, ResumeMarker> reportedMarkers;
     private List<BucketState> lookups = List.of();
     private List<BucketCursor> cursors = List.of();
     private List<ResolvedStream> streams = List.of();
@@ -50,6 +51,7 @@ final class BucketSelection {
     BucketSelection(StreamRequest request) {
         context = request.context();
         reportedPositions = request.positions();
+        reportedMarkers = ResumeMarker.findReportedMarkers(reportedPositions);
     }
 
     RequestContext getContext() {
@@ -151,8 +153,13 @@ final class BucketSelection {
         boolean isFull = !streamId.equals(announcedStreamId);
         List<CheckpointLine.Bucket> updatedBuckets = new ArrayList<>(2);
         for (int index = 0; index < cursors.size(); index++) {
-            if (isFull || cursors.get(index).differsFromAnnouncement(summaries.get(index))) {
-                updatedBuckets.add(cursors.get(index).announceSummary(summaries.get(index)));
+            BucketCursor cursor = cursors.get(index);
+            if (isFull || cursor.differsFromAnnouncement(summaries.get(index))) {
+                updatedBuckets.add(cursor.announceSummary(summaries.get(index)));
+                ResumeMarker marker = cursor.getMarker();
+                if (marker != null) {
+                    updatedBuckets.add(marker.createAnnouncement(cursor.getPriority()));
+                }
             }
         }
         List<String> removedBuckets = isResolutionAnnounced ? List.of() : listRemovedBuckets();
@@ -162,6 +169,7 @@ final class BucketSelection {
             announcedStreamId = streamId;
             isResolutionAnnounced = true;
             reportedPositions = Map.of();
+            reportedMarkers = Map.of();
         }
         if (!isFull && !isRequired && updatedBuckets.isEmpty() && removedBuckets.isEmpty()) {
             return null;
@@ -194,7 +202,9 @@ final class BucketSelection {
         Set<BucketCursor> retained = new HashSet<>(cursors);
         return announcedCursors.stream()
                 .filter(cursor -> !retained.contains(cursor))
-                .map(BucketCursor::getClientName)
+                .flatMap(cursor -> Stream.concat(
+                        Stream.of(cursor.getClientName()),
+                        Stream.ofNullable(cursor.getMarker()).map(ResumeMarker::getName)))
                 .toList();
     }
 
@@ -205,7 +215,10 @@ final class BucketSelection {
             BucketState bucket = view.acquireBucket(resolved.name(), session);
             BucketCursor cursor = announcedByName.get(bucket.getClientName());
             if (cursor == null) {
-                cursor = new BucketCursor(bucket, reportedPositions.getOrDefault(bucket.getClientName(), 0L));
+                cursor = new BucketCursor(
+                        bucket,
+                        reportedPositions.getOrDefault(bucket.getClientName(), 0L),
+                        reportedMarkers.get(bucket.getClientName()));
             }
             cursor.updateResolution(bucket, resolved);
             created.add(cursor);

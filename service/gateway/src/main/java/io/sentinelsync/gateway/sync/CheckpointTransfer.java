@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,7 @@ final class CheckpointTransfer {
     /** The size of the pages that were discarded for lack of memory, and must be read again; otherwise 0. */
     private int discardedBytes;
 
+    private boolean hasWriteCheckpoint;
     private boolean hasReadPages;
     private boolean isStarted;
     private boolean hasReadLookups;
@@ -230,7 +232,8 @@ final class CheckpointTransfer {
             return Result.UNCHANGED;
         }
         session.recordAnnouncement(getCheckpointId());
-        addLine(session.isWriteCheckpoint(getCheckpointId()) ? line : line.withoutWriteCheckpoint());
+        hasWriteCheckpoint = session.isWriteCheckpoint(getCheckpointId());
+        addLine(hasWriteCheckpoint ? line : line.withoutWriteCheckpoint());
         pendingCursors = new ArrayDeque<>(line.buckets().size());
         for (BucketCursor cursor : selection.getCursors()) {
             if (cursor.hasUnsentOperations()) {
@@ -290,9 +293,7 @@ final class CheckpointTransfer {
         List<BucketCursor> unfinished = new ArrayList<>();
         for (Page page : pages) {
             BucketCursor cursor = cursors.remove();
-            if (page.line() != null) {
-                addLine(page.line());
-            }
+            addPageLines(page, cursor);
             if (page.nextRange() == null) {
                 cursor.completeThrough(getCheckpointId());
             } else {
@@ -301,6 +302,40 @@ final class CheckpointTransfer {
             }
         }
         Lists.reverse(unfinished).forEach(cursors::addFirst);
+    }
+
+    /**
+     * Adds the page and replaces its bucket's marker. The new marker precedes the page and the old one is removed after
+     * it, so that the client has the marker of its position wherever the connection ends. A page with CLEAR can end at
+     * the position that the client already has, so its marker follows it: otherwise it could vouch for the old rows.
+     */
+    private void addPageLines(Page page, BucketCursor cursor) {
+        ResumeMarker previous = cursor.getMarker();
+        ResumeMarker next = ResumeMarker.createIfNeeded(cursor.getClientName(), page.nextRange());
+        boolean isReplaced = !Objects.equals(previous, next);
+        if (isReplaced && next != null && !page.startsWithClear()) {
+            addMarker(next, cursor);
+        }
+        if (page.line() != null) {
+            addLine(page.line());
+        }
+        if (isReplaced && next != null && page.startsWithClear()) {
+            addMarker(next, cursor);
+        }
+        if (isReplaced && previous != null) {
+            addDifference(List.of(), List.of(previous.getName()));
+        }
+        cursor.setMarker(next);
+    }
+
+    private void addMarker(ResumeMarker marker, BucketCursor cursor) {
+        addDifference(List.of(marker.createAnnouncement(cursor.getPriority())), List.of());
+        addLine(marker.createDataLine(view.getDecompressor()));
+    }
+
+    /** Announces the transfer's checkpoint again, with other markers. */
+    private void addDifference(List<CheckpointLine.Bucket> addedBuckets, List<String> removedBuckets) {
+        addLine(new CheckpointLine(getCheckpointId(), hasWriteCheckpoint, addedBuckets, removedBuckets, null));
     }
 
     private boolean allowsLines(int byteCount) {

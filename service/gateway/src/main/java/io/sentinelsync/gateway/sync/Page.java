@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param nextRange null if the page reaches the read point
  */
 record Page(@Nullable DataLine line, @Nullable BucketRange nextRange) {
+    /** Returns whether the page restarts its bucket. */
+    boolean startsWithClear() {
+        return line != null && line.startsWithClear();
+    }
+
     static Page fromStorage(String clientName, BucketRange range, BucketPage page, RowDecompressor decompressor) {
         return new Page(
                 page.operations().isEmpty()

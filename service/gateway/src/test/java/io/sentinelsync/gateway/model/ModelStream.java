@@ -17,6 +17,7 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketSummary;
+import io.sentinelsync.storage.DownloadState;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.stream.FeedEntry;
@@ -40,7 +41,6 @@ import org.bson.RawBsonDocument;
 /** A replicator with its log and its storage. Callers hold the lock of the {@link ModelCluster}, or use one thread. */
 public final class ModelStream {
     public static final SyncRules RULES = RulesCompiler.compileRules(ModelSource.RULES, "rules.yaml", "app");
-    private static final Bytes CONTINUATION = Bytes.fromUtf8("continuation");
 
     final List<FeedEntry> log = new ArrayList<>(List.of(new FeedEntry(StreamHead.INITIAL, List.of(), List.of())));
     private final StreamId id;
@@ -57,6 +57,7 @@ public final class ModelStream {
     private long lastOpId;
     private long lastBumpId;
     private long compactionHorizon;
+    private long resumeFloor;
     private long lastBumpIdBeforeLift;
     private boolean isSnapshotHeld;
 
@@ -164,6 +165,12 @@ public final class ModelStream {
         compactionHorizon = getHead().checkpointId();
     }
 
+    /** Raises the resume floor to the last checkpoint, which also drops the REMOVEs up to it. */
+    public void expireHistory() {
+        compactStorage();
+        resumeFloor = compactionHorizon;
+    }
+
     BucketSummary readSummary(ReadPoint point, String bucket) {
         List<Operation> operations = readOperations(point, bucket);
         return new BucketSummary(
@@ -172,7 +179,8 @@ public final class ModelStream {
                 operations.stream().mapToLong(Operation::opId).max().orElse(0));
     }
 
-    BucketPage readPage(ReadPoint point, BucketRange range, int maxCount, boolean isBelowResumeFloor) {
+    BucketPage readPage(ReadPoint point, BucketRange range, int maxCount, boolean simulatesExpiry) {
+        boolean isBelowResumeFloor = simulatesExpiry || range.afterOpId() < resumeFloor;
         List<Operation> history = readOperations(point, range.bucket());
         boolean restarts = isBelowResumeFloor
                 && range.afterOpId() > 0
@@ -191,8 +199,9 @@ public final class ModelStream {
                             .anyMatch(later -> later.opId() > operation.opId()
                                     && later.opId() <= compactionHorizon
                                     && later.rowKey().equals(operation.rowKey()));
+            boolean isExpired = operation.kind() == Operation.Kind.REMOVE && operation.opId() <= resumeFloor;
             page.add(
-                    isCompacted
+                    isCompacted || isExpired
                             ? new Operation(
                                     range.bucket(),
                                     operation.opId(),
@@ -202,11 +211,12 @@ public final class ModelStream {
                                     Bytes.EMPTY)
                             : operation);
         }
+        long endOpId = page.isEmpty() ? afterOpId : Iterables.getLast(page).opId();
         return new BucketPage(
                 range.bucket(),
                 page,
-                page.isEmpty() ? afterOpId : Iterables.getLast(page).opId(),
-                CONTINUATION,
+                endOpId,
+                new DownloadState(endOpId, 0, endOpId, isBelowResumeFloor).encode(),
                 remaining.size() > maxCount);
     }
 

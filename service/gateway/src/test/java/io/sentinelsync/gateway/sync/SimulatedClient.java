@@ -33,6 +33,9 @@ final class SimulatedClient {
     @Nullable
     GatewayError expectedError;
 
+    /** The client reads no more than this many further lines. */
+    int remainingLineCount = Integer.MAX_VALUE;
+
     private final Simulation simulation;
     private @Nullable Connection connection;
     private boolean isPaused;
@@ -126,9 +129,10 @@ final class SimulatedClient {
         }
 
         private void readLine() {
-            if (connection != this || isPaused || unreadLines.isEmpty()) {
+            if (connection != this || isPaused || unreadLines.isEmpty() || remainingLineCount == 0) {
                 return;
             }
+            remainingLineCount--;
             if (client.receiveLine(
                     Json.decode(unreadLines.remove().encode(Encoding.NDJSON, new BinaryWriter()), JsonNode.class))) {
                 assertThat(client.getRows())

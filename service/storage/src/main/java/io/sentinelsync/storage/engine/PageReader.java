@@ -4,6 +4,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.DownloadState;
 import io.sentinelsync.stream.Operation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,7 +39,7 @@ final class PageReader {
         }
         Optional<DownloadState> resumed = resumeDownload(range);
         DownloadState state = resumed.orElse(DownloadState.EMPTY);
-        BucketPosition start = state.position();
+        BucketPosition start = new BucketPosition(state.opId(), state.checksum());
         // This replica can be swept less far than the one that served the previous page.
         long removesAfterOpId = Math.max(start.opId(), Math.min(state.removesAfterOpId(), head.sweptOpId));
 
@@ -57,7 +58,11 @@ final class PageReader {
         } else {
             insertMove(operations, start.opId(), omittedChecksum);
         }
-        var next = new DownloadState(end, Math.max(end.opId(), removesAfterOpId));
+        var next = new DownloadState(
+                end.opId(),
+                end.checksum(),
+                Math.max(end.opId(), removesAfterOpId),
+                end.opId() < Math.max(head.floorOpId, getFloorOpId()));
         return new BucketPage(range.bucket(), operations, end.opId(), next.encode(), end.opId() < lastOpId);
     }
 
@@ -69,18 +74,22 @@ final class PageReader {
         }
         if (range.continuation().length() > 0) {
             DownloadState state = DownloadState.decode(range.continuation());
-            if (state.position().opId() == afterOpId) {
+            if (state.opId() == afterOpId) {
                 return state.removesAfterOpId() >= head.floorOpId ? Optional.of(state) : Optional.empty();
             }
         }
-        // The floor applies as soon as it is raised, although the bucket's chunks are deleted later.
-        long floorOpId = Math.min(bounds.floorOpId(), view.throughOpId());
+        long floorOpId = getFloorOpId();
         if (afterOpId < head.floorOpId
                 || (afterOpId < floorOpId && view.findPosition(floorOpId).opId() > afterOpId)) {
             return Optional.empty();
         }
-        return Optional.of(new DownloadState(
-                new BucketPosition(afterOpId, view.findPosition(afterOpId).checksum()), afterOpId));
+        return Optional.of(
+                new DownloadState(afterOpId, view.findPosition(afterOpId).checksum(), afterOpId, false));
+    }
+
+    /** The floor applies as soon as it is raised, although the bucket's chunks are deleted later. */
+    private long getFloorOpId() {
+        return Math.min(bounds.floorOpId(), view.throughOpId());
     }
 
     private void collectEntries(long afterOpId) {

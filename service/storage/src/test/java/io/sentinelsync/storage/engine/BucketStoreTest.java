@@ -13,6 +13,7 @@ import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
+import io.sentinelsync.storage.DownloadState;
 import io.sentinelsync.storage.ModelClient;
 import io.sentinelsync.storage.ModelStream;
 import io.sentinelsync.storage.StorageError;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketStoreTest {
     private static final String BUCKET = "jobs[\"u1\"]";
@@ -153,17 +153,39 @@ class BucketStoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Storage cannot tell this client from one that lacks an expired REMOVE",
-            withExceptions = AssertionError.class)
-    void downloadBelowResumeFloorKeepsItsProgressAcrossAReconnect() {
+    void continuationBelowResumeFloorIsFlaggedAndKeepsProgress() {
         IntStream.range(0, 10_000).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
         long checkpointId = publishCheckpoint();
+        compactStore(checkpointId, 0);
+        assertThat(DownloadState.decode(readPage(new BucketRange(BUCKET, 0), checkpointId)
+                                .continuation())
+                        .isBelowResumeFloor())
+                .isFalse();
         compactStore(checkpointId, checkpointId);
-        long reportedOpId = readPage(new BucketRange(BUCKET, 0), checkpointId).nextAfter();
 
-        assertThat(readPage(new BucketRange(BUCKET, reportedOpId), checkpointId).nextAfter())
-                .isGreaterThan(reportedOpId);
+        BucketPage first = readPage(new BucketRange(BUCKET, 0), checkpointId);
+
+        assertThat(DownloadState.decode(first.continuation()).isBelowResumeFloor())
+                .isTrue();
+        assertThat(readPage(first.getNextRange(), checkpointId)
+                        .operations()
+                        .get(0)
+                        .opId())
+                .isGreaterThan(first.nextAfter());
+    }
+
+    @Test
+    void continuationBelowResumeFloorGetsClearOnceALaterRemoveHasExpired() {
+        IntStream.range(0, 10_000).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+        long firstCheckpointId = publishCheckpoint();
+        compactStore(firstCheckpointId, firstCheckpointId);
+        var client = new ModelClient(BUCKET);
+        client.applyPage(readPage(client.getRange(), firstCheckpointId), firstCheckpointId);
+        model.removeRow(BUCKET, 0);
+        long lastCheckpointId = publishCheckpoint();
+        compactStore(lastCheckpointId, lastCheckpointId);
+
+        assertThat(syncClient(client)).containsOnlyOnce(Operation.Kind.CLEAR);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,9 @@ final class BucketPositions {
         }
     }
 
+    /** During a download below the resume floor, the server lists an empty bucket with this suffix to the downloaded one's name. */
+    private static final Pattern RESUME_MARKER_SUFFIX = Pattern.compile("~[0-9a-f]+$");
+
     private final int streamCount;
     private final Map<String, Bucket> buckets = new LinkedHashMap<>();
     private boolean hasCheckpointLine;
@@ -121,7 +125,8 @@ final class BucketPositions {
         for (Map.Entry<String, Integer> entry : checksums.entrySet()) {
             Bucket bucket = buckets.get(entry.getKey());
             if (bucket == null) {
-                bucket = new Bucket(BucketName.parse(entry.getKey())
+                bucket = new Bucket(BucketName.parse(
+                                RESUME_MARKER_SUFFIX.matcher(entry.getKey()).replaceFirst(""))
                         .filter(name -> name.stream() < streamCount)
                         .orElseThrow(() -> new ViolationException(
                                 Invariant.SLICE_ISOLATION,

@@ -1,0 +1,39 @@
+package io.sentinelsync.storage;
+
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+
+/**
+ * What a client holds of a bucket. A page carries this state, encoded, as its continuation. It means the same on every
+ * replica, so any replica can serve the next page.
+ *
+ * @param checksum the sum of the checksums of all operations up to {@code opId}
+ * @param removesAfterOpId the client holds no row that an operation up to this ID supersedes, so it needs only the
+ *     REMOVEs above it. It exceeds {@code opId} during a download of swept segments
+ * @param isBelowResumeFloor whether a read from {@code opId} without this state would restart with CLEAR. It is an
+ *     optional last byte, which releases up to 0.4.0 neither write nor read
+ */
+public record DownloadState(long opId, int checksum, long removesAfterOpId, boolean isBelowResumeFloor) {
+    public static final DownloadState EMPTY = new DownloadState(0, 0, Long.MAX_VALUE, false);
+    private static final int FORMAT_VERSION = 1;
+
+    public Bytes encode() {
+        return new BinaryWriter(24)
+                .writeByte(FORMAT_VERSION)
+                .writeVarLong(opId)
+                .writeInt(checksum)
+                .writeVarLong(removesAfterOpId)
+                .writeBoolean(isBelowResumeFloor)
+                .toBytes();
+    }
+
+    public static DownloadState decode(Bytes continuation) {
+        BinaryReader reader = new BinaryReader(continuation).checkVersion("page continuation", FORMAT_VERSION);
+        return new DownloadState(
+                reader.readVarLong(),
+                reader.readInt(),
+                reader.readVarLong(),
+                reader.hasRemaining() && reader.readBoolean());
+    }
+}
