@@ -11,6 +11,7 @@ final class GroupContext {
     private final LogDirectory directory;
     private final LogStateMachine stateMachine;
     private final RecoveryEvidence evidence;
+    private final SoleVoterGuard soleVoterGuard = new SoleVoterGuard(this);
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile EntryId minElectableEntry = EntryId.NONE;
     private volatile boolean unverified;
@@ -50,6 +51,10 @@ final class GroupContext {
 
     RecoveryEvidence getEvidence() {
         return evidence;
+    }
+
+    SoleVoterGuard getSoleVoterGuard() {
+        return soleVoterGuard;
     }
 
     boolean isUnverified() {

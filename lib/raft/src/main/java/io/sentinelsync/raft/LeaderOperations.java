@@ -112,6 +112,7 @@ final class LeaderOperations {
                     RatisPeers.toMembers(division.getRaftConf().getCurrentPeers()));
             for (Member added : target) {
                 if (voters.add(added)) {
+                    member.getGroup().getSoleVoterGuard().checkAddition(added);
                     commitConfiguration(voters);
                 }
             }

@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.io.MoreFiles;
 import io.sentinelsync.core.Bytes;
@@ -26,6 +27,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one member: Ratis's log, term and configuration, and a manifest. Only the manifest is changed while Ratis
@@ -38,13 +40,17 @@ final class LogDirectory {
      * @param catchUpTarget the entry that a member that started empty must reach before it counts as intact
      * @param snapshotEntry the last entry of the installed snapshot, which the log continues
      * @param snapshotStateIndex the state machine's durable index after that snapshot
+     * @param soleVoterSince see {@link SoleVoterGuard.Evidence}
      */
     record Manifest(
             @JsonProperty("lineage") long historyId,
             EntryId catchUpTarget,
             EntryId snapshotEntry,
-            long snapshotStateIndex) {
-        static final Manifest EMPTY = new Manifest(0, EntryId.NONE, EntryId.NONE, 0);
+            long snapshotStateIndex,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            EntryId soleVoterSince) {
+        static final Manifest EMPTY = new Manifest(0, EntryId.NONE, EntryId.NONE, 0, null);
     }
 
     private static final String TERM_KEY = "term";
@@ -94,9 +100,18 @@ final class LogDirectory {
         manifest = newManifest;
     }
 
-    void writeHistoryId(long historyId) throws IOException {
+    synchronized void writeHistoryId(long historyId) throws IOException {
         writeManifest(new Manifest(
-                historyId, manifest.catchUpTarget(), manifest.snapshotEntry(), manifest.snapshotStateIndex()));
+                historyId, manifest.catchUpTarget(), manifest.snapshotEntry(), manifest.snapshotStateIndex(), null));
+    }
+
+    synchronized void writeSoleVoterSince(@Nullable EntryId lastEntry) throws IOException {
+        writeManifest(new Manifest(
+                manifest.historyId(),
+                manifest.catchUpTarget(),
+                manifest.snapshotEntry(),
+                manifest.snapshotStateIndex(),
+                lastEntry));
     }
 
     /** Fails if a Ratis server of another process uses the directory. Unlike Ratis's own check, it needs no free space. */

@@ -106,7 +106,10 @@ final class MemberLifecycle {
             long historyId = best.historyId() != 0
                     ? best.historyId()
                     : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-            directory.writeManifest(new LogDirectory.Manifest(historyId, best.lastEntry(), EntryId.NONE, 0));
+            directory.writeManifest(new LogDirectory.Manifest(historyId, best.lastEntry(), EntryId.NONE, 0, null));
+        } else {
+            group.getSoleVoterGuard()
+                    .recordResume(summary.lastEntry(), best.voters().equals(List.of(self)));
         }
         directory.writeTerm(decision.term() + termGap, self.id());
         group.setMinElectableEntry(best.lastEntry());
@@ -136,7 +139,7 @@ final class MemberLifecycle {
         directory.writeTerm(request.leaderTerm(), self.id());
         directory.writeConfiguration(request.configuration());
         directory.writeManifest(new LogDirectory.Manifest(
-                request.header().historyId(), group.getMinElectableEntry(), request.lastEntry(), stateIndex));
+                request.header().historyId(), group.getMinElectableEntry(), request.lastEntry(), stateIndex, null));
         restartServer();
     }
 
@@ -162,6 +165,7 @@ final class MemberLifecycle {
 
     private void inspectLog() throws IOException {
         summary = LogInspector.inspectLog(directory, group.getStateMachine(), stateIndex, this::isReplaceable);
+        group.getSoleVoterGuard().loadConfiguration();
         if (summary.appliedEntry().equals(EntryId.NONE)) {
             stateIndex = 0;
         }

@@ -24,4 +24,9 @@ record MemberReport(
         EntryId lastEntry,
         long commitIndex,
         List<Member> voters,
-        @JsonProperty("barrierCommitted") boolean noOpCommitted) {}
+        @JsonProperty("barrierCommitted") boolean noOpCommitted) {
+    /** Returns the report of a member whose log the group will replace. Its term still counts. */
+    MemberReport withEmptyLog() {
+        return new MemberReport(id, false, false, false, 0, term, EntryId.NONE, -1, voters, false);
+    }
+}

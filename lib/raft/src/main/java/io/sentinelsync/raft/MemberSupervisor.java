@@ -54,7 +54,7 @@ final class MemberSupervisor {
         this.executor = executor;
         this.maintenance = maintenance;
         contacts.addAll(members);
-        probe = new RecoveryProbe(group.getHost(), group.getGroupId(), lifecycle.createReport(false), contacts);
+        probe = new RecoveryProbe(group, lifecycle.createReport(false), contacts);
         // A wiped founder or a sole voter would otherwise start before members outside its configuration can contact
         // it.
         boolean mayStartAlone =
@@ -118,7 +118,7 @@ final class MemberSupervisor {
         if (member.equals(lifecycle.getMember())) {
             LOG.warn("Discarding the log of {}: it has committed entries that the rest of the group lacks", group);
             lifecycle.discardLog();
-            probe = new RecoveryProbe(group.getHost(), group.getGroupId(), lifecycle.createReport(false), contacts);
+            probe = new RecoveryProbe(group, lifecycle.createReport(false), contacts);
             recovering = true;
         }
     }

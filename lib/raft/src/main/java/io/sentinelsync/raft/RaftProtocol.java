@@ -13,6 +13,7 @@ import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -127,7 +128,17 @@ final class RaftProtocol {
     record ProbeReply(
             @Nullable MemberReport report,
             long seenIndex,
-            @Nullable TermGaps termGaps) {}
+            @Nullable TermGaps termGaps,
+            SoleVoterGuard.Evidence soleVoterEvidence) {
+        ProbeReply {
+            // Releases before 0.5.0 do not send the field.
+            soleVoterEvidence = Objects.requireNonNullElse(soleVoterEvidence, SoleVoterGuard.Evidence.NONE);
+        }
+
+        static ProbeReply createWithoutLog(long seenIndex) {
+            return new ProbeReply(null, seenIndex, null, SoleVoterGuard.Evidence.NONE);
+        }
+    }
 
     /** A range of the file at the relative {@code path}. Chunks of a transfer are numbered from 0. */
     record SnapshotChunk(Header header, long transferId, int sequence, String path, long dataHash, Bytes data) {

@@ -213,9 +213,8 @@ final class RatisHost implements RaftHost {
         RatisLog log = findOpenLog(request.groupId());
         long seenIndex = context.getSeenIndex(request.groupId());
         return log == null
-                ? completedFuture(new RaftProtocol.ProbeReply(null, seenIndex, null))
-                : log.handleProbe(request)
-                        .thenApply(report -> new RaftProtocol.ProbeReply(report, seenIndex, log.getTermGaps()));
+                ? completedFuture(RaftProtocol.ProbeReply.createWithoutLog(seenIndex))
+                : log.handleProbe(request, seenIndex);
     }
 
     private Stream<RatisLog> listOpenLogs() {

@@ -158,10 +158,6 @@ final class RatisLog implements ReplicatedLog {
         executor.runLifecycleStep(lifecycle::stopServer).join();
     }
 
-    TermGaps getTermGaps() {
-        return group.getEvidence().getGaps();
-    }
-
     long sampleSyncDelayNanos() {
         RatisMember member = lifecycle.getMember();
         if (member == null || !member.isRunning()) {
@@ -188,14 +184,21 @@ final class RatisLog implements ReplicatedLog {
         supervisor.onTick();
     }
 
-    CompletableFuture<MemberReport> handleProbe(RaftProtocol.ProbeRequest request) {
+    CompletableFuture<RaftProtocol.ProbeReply> handleProbe(RaftProtocol.ProbeRequest request, long seenIndex) {
         supervisor.recordContact(request.sender());
         CompletableFuture<Boolean> noOp = request.requestNoOp() && isLeader()
                 ? commitNoOp()
                         .handle((index, failure) -> failure == null)
                         .completeOnTimeout(false, 400, TimeUnit.MILLISECONDS)
                 : completedFuture(false);
-        return noOp.thenCompose(isCommitted -> executor.runQuery(() -> lifecycle.createReport(isCommitted)));
+        return noOp.thenCompose(isCommitted -> executor.runQuery(() -> {
+            MemberReport report = lifecycle.createReport(isCommitted);
+            return new RaftProtocol.ProbeReply(
+                    report,
+                    seenIndex,
+                    group.getEvidence().getGaps(),
+                    group.getSoleVoterGuard().getEvidence(report.voters().size()));
+        }));
     }
 
     private <R> CompletableFuture<R> callLeader(Function<LeaderOperations, CompletableFuture<R>> operation) {

@@ -1,12 +1,10 @@
 package io.sentinelsync.raft;
 
-import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /** Stores a member's {@link TermGaps} until its group is verified, and compares those of all members. Thread-safe. */
 final class RecoveryEvidence {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryEvidence.class);
-    private static final Duration PROBE_TIMEOUT = FailureTimeouts.scaleMillis(1000);
 
     private final GroupContext group;
     private final Path file;
@@ -70,12 +67,8 @@ final class RecoveryEvidence {
     /** Returns false if a voter of any gap is not among {@code members}, does not respond, or runs an earlier release. */
     CompletableFuture<Boolean> proveLogComplete(List<Member> members) {
         Map<NodeId, TermGaps> evidence = new ConcurrentHashMap<>();
-        var request = new RaftProtocol.ProbeRequest(
-                group.getGroupId(), group.getHost().self(), false);
         return CompletableFuture.allOf(members.stream()
-                        .map(member -> group.getHost()
-                                .rpc()
-                                .call(member.address(), RaftProtocol.PROBE, request, PROBE_TIMEOUT)
+                        .map(member -> RecoveryProbe.probeMember(group, member, false)
                                 .thenAccept(reply -> {
                                     if (reply.report() != null && reply.termGaps() != null) {
                                         evidence.put(

@@ -15,6 +15,7 @@ final class RecoveryProbe {
     private static final Duration PROBE_TIMEOUT = FailureTimeouts.scaleMillis(800);
     private static final long GRACE_NANOS = FailureTimeouts.scaleMillis(1500).toNanos();
 
+    private final GroupContext group;
     private final HostContext host;
     private final long groupId;
     private final MemberReport local;
@@ -24,12 +25,24 @@ final class RecoveryProbe {
     private long highestCommitIndex;
 
     /** {@code contacts} is a concurrent set of every node that is known to belong to the group. */
-    RecoveryProbe(HostContext host, long groupId, MemberReport local, Set<Member> contacts) {
-        this.host = host;
-        this.groupId = groupId;
+    RecoveryProbe(GroupContext group, MemberReport local, Set<Member> contacts) {
+        this.group = group;
+        host = group.getHost();
+        groupId = group.getGroupId();
         this.local = local;
         this.contacts = contacts;
         contacts.addAll(local.voters());
+    }
+
+    /** Completes with a reply without a report if {@code target} does not answer. */
+    static CompletableFuture<RaftProtocol.ProbeReply> probeMember(
+            GroupContext group, Member target, boolean requestNoOp) {
+        var request = new RaftProtocol.ProbeRequest(
+                group.getGroupId(), group.getHost().self(), requestNoOp);
+        return group.getHost()
+                .rpc()
+                .call(target.address(), RaftProtocol.PROBE, request, PROBE_TIMEOUT)
+                .exceptionally(failure -> RaftProtocol.ProbeReply.createWithoutLog(0));
     }
 
     /** Blocks for one round of calls. {@code requestNoOp} must be false once this member acknowledges entries. */
@@ -39,12 +52,12 @@ final class RecoveryProbe {
         if (graceElapsed) {
             targets.addAll(host.stateProvider().listObservers());
         }
-        var request = new RaftProtocol.ProbeRequest(groupId, host.self(), requestNoOp);
+        // Read before the calls, so that it does not include a configuration that was committed after a reply.
+        SoleVoterGuard.Evidence localEvidence =
+                group.getSoleVoterGuard().getEvidence(local.voters().size());
         List<CompletableFuture<RaftProtocol.ProbeReply>> calls = targets.stream()
                 .filter(target -> !target.id().equals(local.id()))
-                .map(target -> host.rpc()
-                        .call(target.address(), RaftProtocol.PROBE, request, PROBE_TIMEOUT)
-                        .exceptionally(failure -> new RaftProtocol.ProbeReply(null, 0, null)))
+                .map(target -> probeMember(group, target, requestNoOp))
                 .toList();
         Map<NodeId, MemberReport> reports = new TreeMap<>();
         long observedIndex = host.getSeenIndex(groupId);
@@ -56,6 +69,10 @@ final class RecoveryProbe {
                     && report.historyId() != 0
                     && report.historyId() != local.historyId()) {
                 // It belongs to a separately founded group, whose indexes mean nothing here.
+                continue;
+            }
+            if (report != null && reply.soleVoterEvidence().lacksConfigurationOf(localEvidence)) {
+                reports.put(report.id(), report.withEmptyLog());
                 continue;
             }
             observedIndex = Math.max(observedIndex, reply.seenIndex());

@@ -182,6 +182,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         }
         lastCompleteEntry = new EntryId(term, index);
         if (!detached) {
+            group.getSoleVoterGuard().recordConfiguration(configuration);
             appliedIndex = index;
         }
     }

@@ -151,6 +151,51 @@ class RestartTest {
     }
 
     @Test
+    void intactMajorityReplacesLogOfFounderThatResumedAlone() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            resumeFounderFromBeforeGrowth(group);
+            group.startNodes(1, 2);
+
+            await().atMost(TestGroup.TIMEOUT)
+                    .until(() -> group.getNode(0).log().getMembers().size() == 3);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void founderThatResumedAloneCannotAddMemberWithLaterConfiguration() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            resumeFounderFromBeforeGrowth(group);
+            group.startNodes(1);
+
+            assertThat(group.getNode(0).log().setMembers(group.getMembers(0, 1)))
+                    .failsWithin(TestGroup.TIMEOUT);
+
+            // One returning member is no majority, so neither log is replaced.
+            assertThat(group.getNode(0).log().getMembers()).hasSize(1);
+            assertThat(group.getNode(1).log().getMembers()).hasSize(3);
+        }
+    }
+
+    @Test
+    void groupThatHasShrunkToOneVoterAddsFormerMember() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.stopNodes(2);
+            group.callLeader(log -> log.transferLeadership(new NodeId("n0"))
+                    .thenCompose(transferred -> log.setMembers(group.getMembers(0))));
+            group.stopNodes(0, 1);
+            group.startNodes(0);
+            group.commitEntries(1, 100);
+
+            group.startNodes(2);
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 2)));
+
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
     void electsLeaderAfterOutageThatLeftNewMemberWithJointConfiguration() throws IOException {
         try (var group = new TestGroup(directory, 1)) {
             group.commitEntries(1, 100);
@@ -301,6 +346,23 @@ class RestartTest {
             group.awaitConvergence();
             assertThat(group.callLeader(ReplicatedLog::proveLogComplete)).isEqualTo(emptyCount == 1);
         }
+    }
+
+    /** Grows the group to three voters, stops them, and lets the founder lead alone, twice, from a backup. */
+    private static void resumeFounderFromBeforeGrowth(TestGroup group) throws IOException {
+        group.awaitConvergence();
+        group.stopNodes(0);
+        group.backUpDisk(0);
+        group.startNodes(0, 1, 2);
+        group.callLeader(log -> log.setMembers(group.getMembers(0, 1, 2)));
+        group.awaitConvergence();
+        group.stopNodes(0, 1, 2);
+        group.restoreDisk(0);
+        group.startNodes(0);
+        group.awaitLeader();
+        group.stopNodes(0);
+        group.startNodes(0);
+        group.awaitLeader();
     }
 
     /** Stops all members, with member 1 restored from a backup and member 2 behind. Returns the last committed index. */

@@ -3,9 +3,8 @@ package io.sentinelsync.server;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.NodeTombstone;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.node.ClusterNode;
 import io.sentinelsync.control.migration.EmptySourceCheck;
@@ -22,7 +21,6 @@ import io.sentinelsync.control.status.StatusCollector;
 import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.PeriodicTasks;
-import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.gateway.service.GatewayService;
 import io.sentinelsync.ingest.IngestService;
@@ -174,12 +172,8 @@ public final class ServiceNode implements AutoCloseable {
                         raftHost.handOverLeadership(), gateway == null ? CompletableFuture.allOf() : gateway.drain())
                 .join());
 
-        addService(metadata.subscribe(metadataView -> {
-            if (metadataView.get(NodeRecord.TABLE.getKey(cluster.nodeId())).isEmpty()) {
-                onFatalError.accept(
-                        new ServiceException(ClusterError.NODE_REMOVED, "It was removed from the cluster."));
-            }
-        }));
+        addService(metadata.subscribe(metadataView ->
+                NodeTombstone.findStopReason(metadataView, cluster.nodeId()).ifPresent(onFatalError)));
 
         var storage = new StorageAdmin(cluster, feeds, config.storage());
         var status = new StatusCollector(cluster, storage, unguardedSource, config.sourceRetention());

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.LeaderCache;
@@ -97,7 +98,9 @@ final class MetadataClient {
                         if (copyId.clusterId() == 0 || copyId.clusterId() == location.clusterId()) {
                             onVotersReported.accept(location.voters());
                         }
-                        if (location.leading()) {
+                        if (location.leading() && predatesGrowth(location)) {
+                            lastMismatch = createOldLeaderError(candidate);
+                        } else if (location.leading()) {
                             try {
                                 MetadataProtocol.checkClusterId(copyId, location.clusterId());
                                 lastMismatch = null;
@@ -130,6 +133,32 @@ final class MetadataClient {
                 && metadata.get(MetadataPlacement.KEY)
                         .filter(placement -> !location.voters().containsAll(placement.members()))
                         .isPresent();
+    }
+
+    /** Returns whether the leader has neither a record nor a tombstone of at least half of the copy's voters. */
+    private boolean predatesGrowth(MetadataProtocol.Location location) {
+        MetadataImage image = copy.get();
+        List<NodeId> knownNodeIds = location.knownNodeIds();
+        if (knownNodeIds == null
+                || location.clusterId() != image.clusterId()
+                || !image.view().isEnabled(FeatureLevel.LEVEL_5)) {
+            return false;
+        }
+        List<Member> voters = image.view()
+                .get(MetadataPlacement.KEY)
+                .map(MetadataPlacement::members)
+                .orElse(List.of());
+        long unknownCount = voters.stream()
+                .filter(voter -> !knownNodeIds.contains(voter.id()))
+                .count();
+        return unknownCount > 0 && 2 * unknownCount >= voters.size();
+    }
+
+    private static ServiceException createOldLeaderError(Address address) {
+        return new ServiceException(ClusterError.METADATA_UNAVAILABLE, """
+                The member at %s leads with metadata from before the cluster grew. This node keeps its data and waits. \
+                Remedy: start the other metadata voters, or restart that member with an empty disk.\
+                """.formatted(address));
     }
 
     private static ServiceException createFounderError(Address address) {

@@ -4,11 +4,13 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The calls from any node to the metadata leader. */
 final class MetadataProtocol {
@@ -34,8 +36,12 @@ final class MetadataProtocol {
         }
     }
 
-    /** Any node's answer to a search for the leader. */
-    record Location(long clusterId, boolean leading, List<Member> voters) {}
+    /** Any node's answer to a search for the leader. Only a leader sends {@code knownNodeIds}, from release 0.5.0 on. */
+    record Location(
+            long clusterId,
+            boolean leading,
+            List<Member> voters,
+            @Nullable List<NodeId> knownNodeIds) {}
 
     private static final Codec<CopyId> COPY_ID = new Codec<>(CopyId::writeTo, CopyId::readFrom);
 

@@ -42,13 +42,16 @@ final class MetadataServer {
         this.stateFile = stateFile;
         rpc.register(MetadataProtocol.LOCATE, copy -> {
             Voter current = voter;
-            return completedFuture(
-                    current == null
-                            ? new MetadataProtocol.Location(0, false, knownVoters.get())
-                            : new MetadataProtocol.Location(
-                                    current.state.getImage().clusterId(),
-                                    current.log.isLeader(),
-                                    current.log.getMembers()));
+            if (current == null) {
+                return completedFuture(new MetadataProtocol.Location(0, false, knownVoters.get(), null));
+            }
+            boolean isLeader = current.log.isLeader();
+            MetadataImage image = current.state.getImage();
+            return completedFuture(new MetadataProtocol.Location(
+                    image.clusterId(),
+                    isLeader,
+                    current.log.getMembers(),
+                    isLeader ? NodeTombstone.listKnownNodeIds(image.view()) : null));
         });
         rpc.register(MetadataProtocol.WATCH, this::awaitChange);
         rpc.register(MetadataProtocol.READ, this::readDelta);

@@ -54,6 +54,9 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     private volatile MetadataImage copy;
     private volatile boolean lacksLeader;
 
+    /** Whether a linearizable read has confirmed the copy since the start, and since the leader was last missing. */
+    private volatile boolean isCopyConfirmed;
+
     /** A configuration with this node that another node reported since the leader last answered; empty if none did. */
     private volatile List<Member> reportedVoters = List.of();
 
@@ -78,7 +81,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         Iterables.concat(founders, listVoters()).forEach(member -> client.addCandidate(member.address()));
         // A local copy proves that the cluster exists, so this node must not found one.
         if (copy.clusterId() != 0) {
-            followPlacement(copy.view());
+            followPlacement(copy.view(), false);
         } else if (founders.stream().anyMatch(member -> member.id().equals(nodeId))) {
             server.openLog(founders, true);
         } else if (host.listStoredGroups().contains(MetadataPlacement.GROUP_ID)) {
@@ -181,6 +184,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
                         if (failure == null) {
                             reportedVoters = List.of();
                         } else if (!client.isClosed()) {
+                            isCopyConfirmed = false;
                             ServiceException cause = ServiceException.from(failure);
                             LOG.warn("{}: {}", cause.getCode(), cause.getMessage());
                             // Every voter in this copy may have been replaced since it was written.
@@ -194,11 +198,15 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
 
     private CompletableFuture<MetadataView> refreshCopy() {
         return client.readDelta().thenApply(delta -> {
-            if (delta.commandId() != copy.commandId()) {
+            boolean hasChanged = delta.commandId() != copy.commandId();
+            if (hasChanged) {
                 MetadataImage refreshed = copy.applyDelta(delta);
                 copy = refreshed;
                 listVoters().forEach(member -> client.addCandidate(member.address()));
                 listenerExecutor.execute(this::notifyListeners);
+            }
+            if (hasChanged || !isCopyConfirmed) {
+                isCopyConfirmed = true;
                 diskExecutor.execute(this::storeCopy);
             }
             return copy.view();
@@ -206,12 +214,14 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     }
 
     private void storeCopy() {
+        // Read before the copy, which a refresh replaces first.
+        boolean isConfirmed = isCopyConfirmed;
         MetadataImage image = copy;
         try {
             if (image.clusterId() != 0) {
                 new MetadataFile(image, 0, List.of()).writeFile(copyFile);
             }
-            followPlacement(image.view());
+            followPlacement(image.view(), isConfirmed);
         } catch (IOException | RuntimeException e) {
             onFatalError.accept(new ServiceException(ClusterError.DISK_FAILED, """
                     Cannot store the metadata beside %s: %s. The node stops. \
@@ -220,7 +230,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         }
     }
 
-    private void followPlacement(MetadataView metadata) throws IOException {
+    private void followPlacement(MetadataView metadata, boolean isConfirmed) throws IOException {
         Optional<MetadataPlacement> placement = metadata.get(MetadataPlacement.KEY);
         List<Member> reported = reportedVoters;
         if (placement.isPresent() && placement.get().hasMember(nodeId)) {
@@ -228,7 +238,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         } else if (lacksLeader && !reported.isEmpty()) {
             // An empty or old copy can lack this membership, and no leader may refresh it until this member votes.
             server.openLog(reported, false);
-        } else if (placement.isPresent()) {
+        } else if (placement.isPresent() && isConfirmed) {
             server.deleteLog();
         }
     }

@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.NodeTombstone;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
@@ -91,6 +92,7 @@ public final class Membership {
             }
         }
         changes.put(NodeRecord.TABLE.getKey(record.id()), record);
+        changes.remove(NodeTombstone.TABLE.getKey(record.id()));
     }
 
     private static long computeNextRestartSequence(MetadataView metadataView) {

@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.NodeTombstone;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
@@ -67,6 +68,7 @@ final class PlacementPlanner {
                         .anyMatch(group -> group.hasMember(node.id()));
         if (node.lifecycle() == NodeLifecycle.REMOVING && !isInUse) {
             changes.remove(key);
+            changes.put(NodeTombstone.TABLE.getKey(node.id()), new NodeTombstone(node.id()));
             addNodeEvent(
                     ClusterError.NODE_REMOVED, node, "holds no data any more and has been removed; it can be stopped");
         } else if (!node.failed() && health.apply(node.id()) == NodeHealth.TIMED_OUT) {
