@@ -10,6 +10,7 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -105,21 +106,16 @@ final class LeaderOperations {
             if (!target.contains(member.getHost().self())) {
                 throw new IOException("the leader cannot remove itself; transfer leadership first");
             }
-            // A newly elected Ratis leader leaves a joint configuration without committing it first. That is safe only
-            // if
-            // every old majority intersects every new one, so each step changes one voter.
-            Set<Member> voters = new LinkedHashSet<>(
-                    RatisPeers.toMembers(division.getRaftConf().getCurrentPeers()));
-            for (Member added : target) {
-                if (voters.add(added)) {
-                    member.getGroup().getSoleVoterGuard().checkAddition(added);
-                    commitConfiguration(voters);
+            // A newly elected Ratis leader leaves a joint configuration without committing it first. That is safe
+            // only if every old majority intersects every new one, so each step changes one voter.
+            addVoters(target);
+            for (Member removed : listFollowersBySilence()) {
+                if (!target.contains(removed)) {
+                    removeVoter(removed);
                 }
             }
-            for (Member removed : listFollowersBySilence()) {
-                if (!target.contains(removed) && voters.remove(removed)) {
-                    commitConfiguration(voters);
-                }
+            if (!Set.copyOf(listVoters()).equals(Set.copyOf(target))) {
+                throw new IOException("voters=%s differ from target=%s".formatted(listVoters(), target));
             }
             commitConfiguration(target);
         });
@@ -217,6 +213,54 @@ final class LeaderOperations {
             }
         });
         return extracted;
+    }
+
+    private List<Member> listVoters() {
+        return RatisPeers.toMembers(division.getRaftConf().getCurrentPeers());
+    }
+
+    /** Tries every missing member of {@code target} before it reports a failure, so that one cannot block the others. */
+    private void addVoters(List<Member> target) throws IOException {
+        List<String> failures = new ArrayList<>();
+        for (Member added : target) {
+            try {
+                addVoter(added);
+            } catch (IOException e) {
+                failures.add("cannot add nodeId=%s: %s".formatted(added.id(), e.getMessage()));
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new IOException(String.join("; ", failures));
+        }
+    }
+
+    private void addVoter(Member added) throws IOException {
+        Set<Member> voters = new LinkedHashSet<>(listVoters());
+        if (!voters.add(added)) {
+            return;
+        }
+        // Ratis would wait for a silent member until its staging timeout, and refuse leadership transfers meanwhile.
+        RaftProtocol.ProbeReply reply =
+                RecoveryProbe.probeMember(member.getGroup(), added, false).join();
+        if (reply.report() == null) {
+            throw new IOException("it is unreachable or has not opened the log");
+        }
+        member.getGroup().getSoleVoterGuard().checkAddition(added, reply.soleVoterEvidence());
+        commitConfiguration(voters);
+    }
+
+    /** A configuration takes effect when it is appended, so one without a responding majority could not be undone. */
+    private void removeVoter(Member removed) throws IOException {
+        List<Member> voters = new ArrayList<>(listVoters());
+        if (!voters.remove(removed)) {
+            return;
+        }
+        if (!HeartbeatRound.confirmMajority(member, voters, PipelinedAppender::acceptsEntries)
+                .join()) {
+            throw new IOException("nodeId=%s stays, because no majority of the remaining voters=%s accepts entries"
+                    .formatted(removed.id(), voters));
+        }
+        commitConfiguration(voters);
     }
 
     /** Returns the longest silent first, so that removing followers in this order keeps a quorum. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -124,6 +125,19 @@ final class PipelinedAppender extends LogAppenderBase {
                 && !isJoining()
                 && getSilenceNanos() < MAX_SILENCE_NANOS
                 && getRaftLog().getLastCommittedIndex() - getMatchIndex() < MAX_LAG_TO_LEAD;
+    }
+
+    /** Returns whether the follower would acknowledge a new entry without a snapshot or more disk space. */
+    boolean acceptsEntries() {
+        return mode == Mode.STREAMING && !health.isDiskFull();
+    }
+
+    /** Sends a heartbeat, and completes with whether the follower accepts this leader's term. Never fails. */
+    CompletableFuture<Boolean> confirmTerm() {
+        return isRunning()
+                ? callFollower(RaftProtocol.HEARTBEAT, createBody(EntryId.NONE, List.of()))
+                        .thenApply(Optional::isPresent)
+                : completedFuture(false);
     }
 
     /** Returns whether the follower receives a snapshot or replays the entries after one. */
@@ -315,38 +329,49 @@ final class PipelinedAppender extends LogAppenderBase {
         long commitIndex = getRaftLog().getLastCommittedIndex();
         long lastIndex = previous.index() + entries.size();
         sentCommitIndex = Math.max(sentCommitIndex, Math.min(commitIndex, Math.max(lastIndex, getMatchIndex())));
+        AppendEntriesRequestProto body = createBody(previous, entries);
+        // Checked after reading the log, which a newer leader may have overwritten.
+        if (!isRunning()) {
+            return;
+        }
+        int requestGeneration = generation;
+        Futures.onSuccess(
+                callFollower(method, body),
+                accepted -> executor.execute(false, () -> {
+                    if (requestGeneration == generation && isRunning()) {
+                        onReply.accept(accepted.orElse(null));
+                        sendRequests(false);
+                    }
+                }));
+    }
+
+    private AppendEntriesRequestProto createBody(EntryId previous, List<LogEntryProto> entries) {
         AppendEntriesRequestProto.Builder body = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(route)
                 .setLeaderTerm(term)
-                .setLeaderCommit(Math.min(commitIndex, lastIndex))
+                .setLeaderCommit(Math.min(getRaftLog().getLastCommittedIndex(), previous.index() + entries.size()))
                 .setInitializing(getServer().getRaftConf().getPeer(getFollowerId()) == null)
                 .addAllEntries(entries);
         if (!previous.equals(EntryId.NONE)) {
             body.setPreviousLog(
                     TermIndexProto.newBuilder().setTerm(previous.term()).setIndex(previous.index()));
         }
-        // Checked after reading the log, which a newer leader may have overwritten.
-        if (!isRunning()) {
-            return;
-        }
+        return body.build();
+    }
+
+    /** Completes with the reply's body, or empty if the call fails or the follower refuses this leader. */
+    private CompletableFuture<Optional<AppendEntriesReplyProto>> callFollower(
+            RpcMethod<RaftProtocol.AppendRequest, RaftProtocol.AppendReply> method, AppendEntriesRequestProto body) {
         boolean durable = !method.equals(RaftProtocol.HEARTBEAT);
         var request = new RaftProtocol.AppendRequest(
-                header, durable, member.getGroup().isUnverified(), member.getReplicatedIndex(), body.build());
-        int requestGeneration = generation;
+                header, durable, member.getGroup().isUnverified(), member.getReplicatedIndex(), body);
         long sentNanos = System.nanoTime();
-        Futures.onCompletion(
-                member.getHost()
-                        .rpc()
-                        .call(target.address(), method, request, durable ? APPEND_TIMEOUT : HEARTBEAT_TIMEOUT),
-                (reply, failure) -> {
+        return member.getHost()
+                .rpc()
+                .call(target.address(), method, request, durable ? APPEND_TIMEOUT : HEARTBEAT_TIMEOUT)
+                .handle((reply, failure) -> {
                     health.recordOutcome(request, sentNanos, reply, failure);
-                    AppendEntriesReplyProto accepted = acceptReply(reply);
-                    executor.execute(false, () -> {
-                        if (requestGeneration == generation && isRunning()) {
-                            onReply.accept(accepted);
-                            sendRequests(false);
-                        }
-                    });
+                    return Optional.ofNullable(acceptReply(reply));
                 });
     }
 

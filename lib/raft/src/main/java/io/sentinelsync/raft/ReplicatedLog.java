@@ -48,7 +48,11 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Returns the voters of the latest local configuration; empty while this member has not joined. */
     List<Member> getMembers();
 
-    /** Changes the voters. New members must have opened the log; they catch up before they count. Leader only. */
+    /**
+     * Changes the voters one at a time. New members must have opened the log; they catch up before they count. A voter is
+     * removed only after every addition, and only while a majority of the remaining voters responds. After a failure, the
+     * completed steps stay. Leader only.
+     */
     CompletableFuture<Void> setMembers(List<Member> members);
 
     /** Calls {@code onLeadershipLost} when the transfer starts, and {@code onLeaderReady} again if it then fails. */

@@ -69,24 +69,13 @@ final class SoleVoterGuard {
                 hasSeveralVoters(committed) ? new EntryId(committed.getTerm(), committed.getIndex()) : null);
     }
 
-    /** Fails unless this sole voter may replace the log of {@code added} with its own. Blocks for one call. */
-    void checkAddition(Member added) throws IOException {
+    /** Fails if this is a sole voter that must not replace the log of {@code added}, which has reported {@code evidence}. */
+    void checkAddition(Member added, Evidence evidence) throws IOException {
         Evidence local = getEvidence(1);
-        if (local.soleVoterSince() == null) {
-            return;
-        }
-        RaftProtocol.ProbeReply reply =
-                RecoveryProbe.probeMember(group, added, false).join();
-        if (reply.report() == null) {
-            throw new IOException("nodeId=%s has not reported its log".formatted(added.id()));
-        }
-        if (local.lacksConfigurationOf(reply.soleVoterEvidence())) {
+        if (local.lacksConfigurationOf(evidence)) {
             throw new IOException(
                     "this node resumed alone at %s from an old disk, and lacks the configuration at %s that nodeId=%s has committed. Remedy: start the other voters, or restart this node with an empty disk"
-                            .formatted(
-                                    local.soleVoterSince(),
-                                    reply.soleVoterEvidence().sharedConfiguration(),
-                                    added.id()));
+                            .formatted(local.soleVoterSince(), evidence.sharedConfiguration(), added.id()));
         }
     }
 

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.junit.jupiter.api.Test;
@@ -239,16 +241,32 @@ class RestartTest {
 
     @Test
     void electsLeaderAfterCrashDuringRemovalOfOnlyReachableFollower() throws IOException {
-        try (var group = new TestGroup(directory, 4)) {
+        var network = new FaultyNetwork(0);
+        try (var group = new TestGroup(directory, 4, network, (index, entry) -> {})) {
             group.awaitConvergence();
             group.callLeader(log -> log.transferLeadership(new NodeId("n0")));
             group.awaitConvergence();
-            group.getNode(1).rpc().close();
-            group.getNode(2).rpc().close();
-            assertThat(group.getNode(0).log().setMembers(group.getMembers(0, 1, 2)))
-                    .failsWithin(TestGroup.TIMEOUT);
+            // The remaining followers pass the leader's check, and fall silent when it appends the configuration.
+            var isAppended = new AtomicBoolean();
+            network.dropsRequestSilently = request -> {
+                if (!(request instanceof RaftProtocol.AppendRequest append)) {
+                    return isAppended.get();
+                }
+                if (append.body().getEntriesList().stream()
+                        .anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0)) {
+                    isAppended.set(true);
+                }
+                return isAppended.get() && !append.header().receiver().equals(new NodeId("n3"));
+            };
+            group.callLeader(log -> log.transferLeadership(new NodeId("n0"))
+                    .thenCompose(transferred -> log.setMembers(group.getMembers(0, 1, 2)))
+                    .exceptionallyCompose(failure -> isAppended.get()
+                            ? CompletableFuture.completedFuture(null)
+                            : CompletableFuture.failedFuture(failure)));
+            assertThat(isAppended).isTrue();
             group.stopNodes(0, 1, 2);
 
+            network.dropsRequestSilently = request -> false;
             group.startNodes(1, 2);
             group.awaitConvergence();
         }
