@@ -6,9 +6,9 @@ Found by an independent model tester.
 
 **Cause.** The sample's size limit counted bucket positions, which the sample does not contain.
 
-**Fix.** It counts only claims, parameters and subscriptions. A client with 32 KiB of those is still omitted.
+**Fix.** It counts only claims, parameters and subscriptions. Clients with over 32 KiB of those share a limit of 4 MiB on each gateway, so a sample is empty only if no client is connected.
 
-**Tests.** `AdmissionTest.samplesUserWhoseRequestReportsManyBuckets`. The tester's reproduction on real processes was run once after the fix, and
+**Tests.** `AdmissionTest.samplesUserWithManyBucketsOrLargeClaims`. The tester's reproduction on real processes was run once after the fix, and
 passed.
 
 **Cost.** None.

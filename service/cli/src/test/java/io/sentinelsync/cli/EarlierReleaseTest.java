@@ -75,6 +75,19 @@ class EarlierReleaseTest {
         assertThat(runCommand(new StatusCommand(), "--json")).contains("CODE_OF_LATER_RELEASE");
     }
 
+    @Test
+    void deploymentFailsIfItsMigrationIsAborted() throws IOException {
+        String responses = readResource("level-3.json");
+        assertThat(responses).contains("\"retiresUnused\": false");
+        startServer(responses.replace("\"retiresUnused\": false", "\"retiresUnused\": true"));
+        Path rulesFile = Files.writeString(directory.resolve("rules.yaml"), "");
+
+        assertThat(new CommandLine(new RulesCommand())
+                        .registerConverter(Duration.class, ConfigValues::parseDuration)
+                        .execute("deploy", rulesFile.toString(), "--directory=" + directory))
+                .isEqualTo(1);
+    }
+
     private void startServer(String responsesByRoute) throws IOException {
         JsonNode responses = Json.MAPPER.readTree(responsesByRoute);
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -157,6 +157,7 @@ final class RulesDeployCommand implements Callable<Integer> {
     /** Follows the stream until it serves {@code version} to its target share of users. Interrupting this does not affect the migration. */
     private static int printProgress(AdminClient client, StreamId streamId, int version) throws InterruptedException {
         String lastLine = "";
+        boolean hadTarget = false;
         for (int stalledPolls = 0; stalledPolls < MAX_STALLED_POLLS; Thread.sleep(POLL_INTERVAL_MILLIS)) {
             List<StreamView> streams = client.waitForStatus(ClusterStatus.class, Duration.ofMinutes(1), status -> true)
                     .streams();
@@ -175,6 +176,11 @@ final class RulesDeployCommand implements Callable<Integer> {
             if (migration != null && migration.holdReason() != null) {
                 return RulesCommand.printOutcome(migration.holdReason(), null);
             }
+            if (migration != null && migration.targetPercent() == 0 && (hadTarget || migration.retiresUnused())) {
+                System.err.println("The deployment was aborted or rolled back.");
+                return 1;
+            }
+            hadTarget = migration != null && migration.targetPercent() > 0;
             stalledPolls = stream != null && stream.status().state() == StreamState.STALLED ? stalledPolls + 1 : 0;
             String line = stream == null
                     ? "waiting for the previous migration"

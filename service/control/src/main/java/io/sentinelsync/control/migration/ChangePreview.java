@@ -39,7 +39,7 @@ final class ChangePreview {
 
         void addDocument(List<BucketRow> rows) {
             rows.stream()
-                    .map(row -> new OutputTable(row.table(), Buckets.isLookup(row.bucket())))
+                    .flatMap(row -> OutputTable.streamCounted(row.bucket(), row.table()))
                     .distinct()
                     .forEach(documentCounts::add);
             rows.stream()

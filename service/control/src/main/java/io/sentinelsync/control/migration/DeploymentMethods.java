@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -37,11 +40,13 @@ final class DeploymentMethods {
         }
         Optional<StreamRecord> existing = findStreamWithRules(state, rules);
         if (existing.isPresent()) {
-            return new DeploymentPlan(
-                    Method.UNCHANGED,
-                    "Version %d has these rules.".formatted(existing.get().version()),
-                    null,
-                    null);
+            String reason =
+                    "Version %d has these rules.".formatted(existing.get().version());
+            TokenPolicy policy = selectPolicy(state, existing, request);
+            if (!policy.equals(state.tokenPolicy())) {
+                reason += " The deployment sets %s.".formatted(policy.formatSettings());
+            }
+            return new DeploymentPlan(Method.UNCHANGED, reason, null, null);
         }
         DeploymentPlan plan = decideMethod(metadata, state, request, true).plan();
         return plan.method() == Method.IN_PLACE
@@ -73,11 +78,46 @@ final class DeploymentMethods {
         return new Decision(new DeploymentPlan(Method.MIGRATION, reason, null, null), null);
     }
 
-    /** Returns the latest version if it has {@code rules}, or the active one if it has them and its users stay on it. */
+    /**
+     * Returns the token policy of a deployment, whose rules {@code existing} has. An option that {@code request} omits keeps
+     * its value. Throws if that value depends on whether a change that the deployment replaces counts, because either
+     * choice can open the rules to tokens that they are not meant for.
+     */
+    static TokenPolicy selectPolicy(RuleSetState state, Optional<StreamRecord> existing, DeployRequest request) {
+        StreamRecord base = existing.orElseGet(state::getLatestVersion);
+        List<TokenPolicy> policies = new ArrayList<>(List.of(state.getDeployedPolicy(base)));
+        TokenPolicyChange held = state.getHeldPolicyChange();
+        if (held != null && base.id().equals(held.streamId())) {
+            policies.add(held.requested());
+        }
+        Candidate candidate = state.candidate();
+        if (existing.isEmpty() && candidate != null) {
+            if (mayDiscardCandidate(state)) {
+                policies.add(state.getDeployedPolicy(state.active()));
+            } else if (candidate.migration().queued() != null) {
+                policies.add(state.getDeployedPolicy(candidate.stream()));
+            }
+        }
+        List<TokenPolicy> choices =
+                policies.stream().map(request::overridePolicy).distinct().toList();
+        if (choices.size() > 1) {
+            throw state.createConflict(
+                    "has an incomplete change between %s and %s, so the deployment must name its values. Remedy: pass --audience and --required-claim, or discard that change with %s."
+                            .formatted(
+                                    choices.get(0).formatSettings(),
+                                    choices.get(1).formatSettings(),
+                                    RuleSetMessages.formatCommand("abort", state.getName())));
+        }
+        return choices.get(0);
+    }
+
+    /** Returns the version that has {@code rules}, if it is the latest and not rolled back, or active and keeps its users. */
     Optional<StreamRecord> findStreamWithRules(RuleSetState state, SyncRules rules) {
+        Candidate candidate = state.candidate();
         return (mayDiscardCandidate(state)
                         ? Stream.of(state.getLatestVersion(), state.active())
                         : Stream.of(state.getLatestVersion()))
+                .filter(stream -> candidate == null || !candidate.isRolledBack() || !stream.equals(candidate.stream()))
                 .filter(stream -> RulesCompiler.compileDeployedRules(stream.rulesText(), state.getName(), database)
                         .getFingerprint()
                         .equals(rules.getFingerprint()))

@@ -11,24 +11,27 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.source.SourceError;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.feed.Feeds;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,16 +40,25 @@ public final class MigrationController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MigrationController.class);
     private static final long TICK_MILLIS = 250;
 
+    /** The stalls that the deletion of a stream, or the deployment that is queued behind it, can end. */
+    private static final Set<String> BLOCKING_REASON_CODES = Set.of(
+            ReplicatorError.DISK_FULL.name(),
+            ReplicatorError.DISK_QUOTA_EXCEEDED.name(),
+            SourceError.COLLECTION_UNSUPPORTED.name());
+
     private final ClusterClient cluster;
     private final EventLog events;
     private final Feeds feeds;
     private final StreamComparison comparison;
     private final SecureRandom random = new SecureRandom();
-    private final Map<Set<StreamRecord>, MigrationPlanner> planners = new HashMap<>();
+    private final Map<Set<StreamRecord>, MigrationPlanner> planners = new ConcurrentHashMap<>();
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("migration"));
     private final ExecutorService comparisonExecutor =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("deployment-check"));
+    private final ExecutorService stepExecutor =
+            Executors.newCachedThreadPool(DaemonThreads.createFactory("migration-step"));
+    private final StepScheduler steps = new StepScheduler(stepExecutor, this::runStep);
 
     public MigrationController(ClusterClient cluster, EventLog events, Feeds feeds, StreamComparison comparison) {
         this.comparison = comparison;
@@ -59,6 +71,7 @@ public final class MigrationController implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+        stepExecutor.shutdownNow();
         comparisonExecutor.shutdownNow();
     }
 
@@ -68,25 +81,28 @@ public final class MigrationController implements AutoCloseable {
                 : List.of();
         planners.keySet()
                 .retainAll(ruleSets.stream().map(RuleSetState::listStreams).toList());
-        for (RuleSetState state : ruleSets) {
-            try {
-                advanceRuleSet(state);
-            } catch (RuntimeException e) {
-                LOG.warn(
-                        "Retrying a migration step of ruleSet={}: {}",
-                        state.getName(),
-                        ServiceException.from(e).getMessage());
-            }
+        steps.startSteps(ruleSets.stream().map(RuleSetState::getName).collect(Collectors.toSet()), System.nanoTime());
+    }
+
+    private void runStep(String name, double elapsedSeconds) {
+        try {
+            RuleSetState.findIn(cluster.metadata().getView(), name)
+                    .ifPresent(state -> advanceRuleSet(state, elapsedSeconds));
+        } catch (RuntimeException e) {
+            LOG.warn(
+                    "Retrying a migration step of ruleSet={}: {}",
+                    name,
+                    ServiceException.from(e).getMessage());
         }
     }
 
-    private void advanceRuleSet(RuleSetState state) {
+    private void advanceRuleSet(RuleSetState state, double elapsedSeconds) {
         RuleSetState next = planners.computeIfAbsent(
                         state.listStreams(),
                         streams -> new MigrationPlanner(
                                 () -> StreamId.generate(random),
                                 new DeploymentCheck(this::startComparison)::pollHoldReasons))
-                .planStep(state, stream -> observeStream(stream, state.candidate() != null), TICK_MILLIS / 1000.0);
+                .planStep(state, stream -> observeStream(stream, state.candidate() != null), elapsedSeconds);
         if (next.equals(state) && state.isChangingInPlace()) {
             int publishedRevision = readPublishedRevision(state.active().id());
             next = state.updateHistory(history -> history.withPublished(publishedRevision));
@@ -94,7 +110,7 @@ public final class MigrationController implements AutoCloseable {
         commitStep(state, next);
     }
 
-    /** Returns 0 if the stream has no leader, which must not delay the steps of other rule sets. */
+    /** Returns 0 if the stream has no leader, which must not delay the rebuild after a loss. */
     private int readPublishedRevision(StreamId streamId) {
         return feeds.readLatestHead(streamId)
                 .thenApply(head -> head.rules().published())
@@ -154,18 +170,23 @@ public final class MigrationController implements AutoCloseable {
         if (stream.sealRequested()) {
             return new StreamHealth(
                     false,
+                    false,
                     isLost,
                     // A stream without a log cannot be sealed, but it publishes nothing more either.
                     loss == StreamLoss.LOG ? fenceLostStream(stream.id()) : readFinalCheckpointId(stream.id()));
         }
-        return new StreamHealth(isMigrating && !isLost && isCurrent(stream.id()), isLost, OptionalLong.empty());
-    }
-
-    private boolean isCurrent(StreamId streamId) {
-        StreamStatus status = new ReplicatorClient(cluster).getStatus(streamId).join();
-        return status.state() == StreamState.STREAMING
-                && status.checkpointId() > 0
-                && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS;
+        if (!isMigrating || isLost) {
+            return new StreamHealth(false, false, isLost, OptionalLong.empty());
+        }
+        StreamStatus status =
+                new ReplicatorClient(cluster).getStatus(stream.id()).join();
+        return new StreamHealth(
+                status.state() == StreamState.STREAMING
+                        && status.checkpointId() > 0
+                        && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS,
+                status.state() == StreamState.STALLED && BLOCKING_REASON_CODES.contains(status.reasonCode()),
+                false,
+                OptionalLong.empty());
     }
 
     /** Returns nothing below feature level 3, because a sentinel writer of an earlier release never passes a fence. */

@@ -20,10 +20,11 @@ final class MigrationPlanner {
      * What the controller observed of a stream.
      *
      * @param isCurrent it publishes checkpoints with little lag
+     * @param isBlocked it is stalled for a cause that the end of the migration can remove, such as a full disk
      * @param isLost its log or one of its partitions has no copy left
      * @param finalCheckpointId once it can publish no more, a bound on its checkpoint IDs
      */
-    record StreamHealth(boolean isCurrent, boolean isLost, OptionalLong finalCheckpointId) {}
+    record StreamHealth(boolean isCurrent, boolean isBlocked, boolean isLost, OptionalLong finalCheckpointId) {}
 
     /** Moves fast, because the clients of a lost stream receive nothing. */
     private static final Migration.Pace REBUILD_PACE = new Migration.Pace(5, 0);
@@ -99,11 +100,14 @@ final class MigrationPlanner {
             passedCheck = true;
             passedCheckForMove = distance > 0;
         }
-        if (!(movesForward ? candidateHealth.isCurrent() : activeHealth.isCurrent() || hasLoss)) {
+        boolean isDestinationUsable =
+                movesForward ? candidateHealth.isCurrent() : distance == 0 || activeHealth.isCurrent() || hasLoss;
+        boolean endsStall = activeHealth.isBlocked() && candidateHealth.isBlocked() && isEndRequested(candidate);
+        if (!isDestinationUsable && !endsStall) {
             return state;
         }
         if (distance != 0) {
-            return state.withCandidate(moveUsers(candidate, distance, elapsedSeconds));
+            return elapsedSeconds == 0 ? state : state.withCandidate(moveUsers(candidate, distance, elapsedSeconds));
         }
         secondsAtTarget += elapsedSeconds;
         if (!migration.retiresUnused()) {
@@ -123,6 +127,15 @@ final class MigrationPlanner {
     private long computeRollbackSeconds(double windowSeconds) {
         long stepSeconds = Math.max(1, (long) windowSeconds / ROLLBACK_WINDOW_STEP_COUNT);
         return (long) (windowSeconds - secondsAtTarget) / stepSeconds * stepSeconds;
+    }
+
+    /** Returns whether the operator has aborted the migration, or finished it after its candidate has served users. */
+    private static boolean isEndRequested(Candidate candidate) {
+        Migration migration = candidate.migration();
+        return migration.discardsCandidate()
+                || (migration.retiresUnused()
+                        && migration.pace().retireAfterSeconds() == 0
+                        && candidate.highestPermille() > 0);
     }
 
     private static boolean keepsUsers(Candidate candidate) {

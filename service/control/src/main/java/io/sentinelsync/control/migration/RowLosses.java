@@ -1,20 +1,48 @@
 package io.sentinelsync.control.migration;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.sentinelsync.rules.OutputTable;
-import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.plan.Plan.BucketSource;
+import io.sentinelsync.rules.plan.RowQuery;
+import io.sentinelsync.rules.runtime.CompiledRules;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the signs of a misspelled name in new rules, from the row counts of two versions. No I/O. */
 final class RowLosses {
     /** One version of a rule set. {@code rowCounts} lacks the tables without rows. */
-    record Version(SyncRules rules, Map<OutputTable, Long> rowCounts) {
+    record Version(CompiledRules rules, Map<OutputTable, Long> rowCounts) {
         long getRowCount(OutputTable table) {
             return rowCounts.getOrDefault(table, 0L);
+        }
+
+        long getRowCount(BucketSource lookup) {
+            return getRowCount(new OutputTable(lookup.prefix(), true));
+        }
+
+        /** Returns false if a release before 0.5.0 has counted, which counts all lookups of a collection together. */
+        boolean hasCountsByPrefix() {
+            return rowCounts.keySet().stream().noneMatch(OutputTable::lookup)
+                    || rules.getPlan().sources().stream().anyMatch(source -> getRowCount(source) > 0);
+        }
+
+        /** Returns the lookups that {@code other} lacks, in rising order of their rows. */
+        List<BucketSource> listLookupsMissingIn(Version other) {
+            Set<RowQuery> otherQueries = other.rules.getPlan().sources().stream()
+                    .map(BucketSource::query)
+                    .collect(Collectors.toSet());
+            return rules.getPlan().sources().stream()
+                    .filter(source -> source.query().projection() == null && !otherQueries.contains(source.query()))
+                    .sorted(Comparator.comparingLong(this::getRowCount))
+                    .toList();
         }
     }
 
@@ -25,11 +53,44 @@ final class RowLosses {
      * on purpose, unless they also start to read a collection that yields nothing, as a misspelling in FROM does.
      */
     static List<String> describeLosses(Version serving, Version candidate) {
-        return serving.rowCounts().keySet().stream()
+        List<String> tableLosses = serving.rowCounts().keySet().stream()
+                .filter(serving.rules()::namesTable)
                 .filter(table -> 2 * candidate.getRowCount(table) < serving.getRowCount(table))
                 .sorted(Comparator.comparing(OutputTable::toString))
                 .flatMap(table -> describeLoss(table, serving, candidate).stream())
                 .toList();
+        return tableLosses.isEmpty() && candidate.hasCountsByPrefix()
+                ? describeLookupLosses(serving, candidate)
+                : tableLosses;
+    }
+
+    /**
+     * Finds a changed lookup whose loss another lookup of its collection hides. Lookups have no names, so those that only
+     * {@code serving} has are paired, by size, with the new ones that read the same collection or have no rows.
+     */
+    private static List<String> describeLookupLosses(Version serving, Version candidate) {
+        List<BucketSource> added = candidate.listLookupsMissingIn(serving);
+        List<String> losses = new ArrayList<>();
+        Multimaps.index(
+                        serving.listLookupsMissingIn(candidate),
+                        lookup -> lookup.query().collections())
+                .asMap()
+                .forEach((collections, removed) -> Streams.forEachPair(
+                        removed.stream(),
+                        added.stream()
+                                .filter(lookup -> lookup.query().collections().equals(collections)
+                                        || candidate.getRowCount(lookup) == 0),
+                        (before, after) -> {
+                            if (2 * candidate.getRowCount(after) < serving.getRowCount(before)) {
+                                losses.add("The rows of a lookup of %s would fall from %d to %d, in line %d."
+                                        .formatted(
+                                                collections.name(),
+                                                serving.getRowCount(before),
+                                                candidate.getRowCount(after),
+                                                after.line()));
+                            }
+                        }));
+        return losses;
     }
 
     private static Optional<String> describeLoss(OutputTable table, Version serving, Version candidate) {

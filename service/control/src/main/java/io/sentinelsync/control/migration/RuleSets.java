@@ -226,9 +226,8 @@ public final class RuleSets {
                 Migration.Pace.createDefault(connectionCount, request.migrationSeconds())
                         .withOverrides(null, request.retireAfterSeconds()),
                 request.acceptRowLoss());
-        TokenPolicy policy = request.overridePolicy(
-                initial.map(state -> state.getDeployedPolicy(existing.orElseGet(state::getLatestVersion)))
-                        .orElseGet(() -> TokenPolicy.ofAudience(name)));
+        TokenPolicy policy = initial.map(state -> DeploymentMethods.selectPolicy(state, existing, request))
+                .orElseGet(() -> request.overridePolicy(TokenPolicy.ofAudience(name)));
         List<RequestContext> users = initial.filter(
                         state -> !state.tokenPolicy().equals(policy))
                 .map(state -> userSampler.apply(name))
@@ -241,8 +240,9 @@ public final class RuleSets {
             if (current.isEmpty()) {
                 return new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView));
             }
-            RuleSetState state =
-                    existing.isPresent() ? keepStream(current.get(), stream) : addDeployment(current.get(), deployment);
+            RuleSetState state = existing.isPresent()
+                    ? keepStream(current.get(), deployment)
+                    : addDeployment(current.get(), deployment);
             checkPolicyEnforceable(metadataView, state, policy);
             return requestPolicy(state, policy, stream.id(), existing.isEmpty(), users);
         });
@@ -379,9 +379,17 @@ public final class RuleSets {
                 Optional.ofNullable(state.active().getHistoryOrInitial().rollbackText()));
     }
 
-    /** Makes the existing {@code stream} the latest version. If it is the active one, that discards the later versions. */
-    private static RuleSetState keepStream(RuleSetState state, StreamRecord stream) {
+    /** Makes the existing stream of {@code deployment} the latest version. If it is the active one, that discards the later versions. */
+    private static RuleSetState keepStream(RuleSetState state, Deployment deployment) {
+        StreamRecord stream = deployment.stream();
         Candidate candidate = state.candidate();
+        if (deployment.confirmed()
+                && candidate != null
+                && candidate.stream().id().equals(stream.id())
+                && candidate.highestPermille() == 0) {
+            return state.withCandidate(
+                    candidate.withMigration(candidate.migration().withConfirmation()));
+        }
         if (candidate == null || state.getLatestVersion().id().equals(stream.id())) {
             return state.updateHistory(history -> history.withHeld(null));
         }

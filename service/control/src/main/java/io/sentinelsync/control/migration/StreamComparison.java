@@ -7,7 +7,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.replicator.service.ReplicatorClient;
-import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.stream.feed.Feeds;
@@ -42,8 +42,8 @@ public final class StreamComparison {
                 || candidate.rulesText().equals(active.rulesText())) {
             return List.of();
         }
-        SyncRules activeRules = active.compileRules(findPublishedRules(active), database);
-        SyncRules candidateRules = candidate.compileRules(candidate.getLatestRules(), database);
+        CompiledRules activeRules = active.compileRules(findPublishedRules(active), database);
+        CompiledRules candidateRules = candidate.compileRules(candidate.getLatestRules(), database);
         var replicator = new ReplicatorClient(cluster);
         var activeCounts = replicator.estimateRowCounts(active.id());
         var candidateCounts = replicator.estimateRowCounts(candidate.id());

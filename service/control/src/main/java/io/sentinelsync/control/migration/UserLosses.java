@@ -1,8 +1,11 @@
 package io.sentinelsync.control.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import io.sentinelsync.control.migration.BucketContents.RowSample;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
@@ -13,6 +16,8 @@ import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.ResolvedBucket;
 import io.sentinelsync.rules.RulesError;
 import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.plan.Plan;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,19 +39,22 @@ final class UserLosses {
     private static final int MAX_BUCKET_COUNT = 100_000;
 
     /** One version of a rule set. */
-    record Version(SyncRules rules, BucketContents contents) {}
+    record Version(CompiledRules rules, BucketContents contents) {}
 
     /**
-     * The users who receive rows of {@code table} from the buckets named {@code bucketPrefix[...]}. Each group is judged
-     * separately, because a misspelling in the query for supervisors affects a minority of the table's users.
+     * The users who receive rows of {@code table} from the buckets named {@code bucketPrefix[...]} through one grant. Each
+     * group is judged separately, because a misspelling in the query for supervisors affects a minority of the table's users.
+     *
+     * @param isUnread whether such rows can only be in the parts of those buckets that were not read
      */
-    private record UserGroup(String table, String bucketPrefix) {}
+    private record UserGroup(String table, String bucketPrefix, int grantIndex, boolean isUnread) {}
 
     /** One user's buckets under one version, or the {@code failure} that would end the user's sync stream. */
     private record Slice(
             Version version,
             List<String> buckets,
             List<RowSample> samples,
+            Map<String, List<Bytes>> lookups,
             @Nullable String failure) {
         long countReadRows(String table) {
             return samples.stream()
@@ -67,13 +75,38 @@ final class UserLosses {
             return rowCount;
         }
 
-        Set<UserGroup> listGroups() {
+        Set<UserGroup> listGroups(RequestContext user, List<CompiledRules> grants) {
+            Map<String, RowSample> samplesByBucket = new HashMap<>();
+            Streams.forEachPair(buckets.stream(), samples.stream(), samplesByBucket::put);
             Set<UserGroup> groups = new HashSet<>();
-            for (int index = 0; index < buckets.size(); index++) {
-                String prefix = SyncRules.getBucketPrefix(buckets.get(index));
-                samples.get(index).countsByTable().keySet().forEach(table -> groups.add(new UserGroup(table, prefix)));
+            for (int grantIndex = 0; grantIndex < grants.size() && failure == null; grantIndex++) {
+                String unreadBucket = null;
+                for (ResolvedBucket bucket : grants.get(grantIndex)
+                        .resolveBuckets(user, lookups::get)
+                        .buckets()) {
+                    RowSample sample = requireNonNull(samplesByBucket.get(bucket.name()));
+                    for (String table : sample.countsByTable().keySet()) {
+                        groups.add(new UserGroup(table, SyncRules.getBucketPrefix(bucket.name()), grantIndex, false));
+                    }
+                    unreadBucket = sample.unreadCount() > 0 ? bucket.name() : unreadBucket;
+                }
+                if (unreadBucket != null) {
+                    for (String table : listUnreadTables(unreadBucket)) {
+                        groups.add(new UserGroup(table, SyncRules.getBucketPrefix(unreadBucket), grantIndex, true));
+                    }
+                }
             }
             return groups;
+        }
+
+        private List<String> listUnreadTables(String bucket) {
+            return version.rules().getOutputTables().stream()
+                    .filter(table -> !table.lookup())
+                    .map(OutputTable::name)
+                    .filter(table -> version.contents().hasUnreadRows(table)
+                            && version.rules().mayContainTable(bucket, table)
+                            && countReadRows(table) == 0)
+                    .toList();
         }
     }
 
@@ -82,12 +115,14 @@ final class UserLosses {
     /**
      * Returns a sentence for each table of which most users of a group lose more than half of their rows, and one if a
      * user could no longer sync. It compares the rows that were read under {@code serving} with an upper bound under
-     * {@code candidate}, so a bucket that was read only in part is never mistaken for a loss.
+     * {@code candidate}, so a bucket that was read only in part is not mistaken for a loss. A table that can be in the unread
+     * part under {@code serving} counts as lost if the user has no row of it under {@code candidate}.
      */
     static List<String> describeLosses(List<RequestContext> users, Version serving, Version candidate) {
         Multiset<UserGroup> members = HashMultiset.create();
         Multiset<UserGroup> losers = HashMultiset.create();
         List<String> failures = new ArrayList<>();
+        List<CompiledRules> grants = splitGrants(serving.rules().getPlan());
         int bucketCount = 0;
         int userCount = 0;
         for (; userCount < users.size() && bucketCount < MAX_BUCKET_COUNT; userCount++) {
@@ -98,9 +133,10 @@ final class UserLosses {
                 failures.add(after.failure());
                 continue;
             }
-            for (UserGroup group : before.listGroups()) {
+            for (UserGroup group : before.listGroups(users.get(userCount), grants)) {
                 members.add(group);
-                if (2 * after.computeMaxRowCount(group.table()) < before.countReadRows(group.table())) {
+                long rowCount = group.isUnread() ? 1 : before.countReadRows(group.table());
+                if (2 * after.computeMaxRowCount(group.table()) < rowCount) {
                     losers.add(group);
                 }
             }
@@ -113,7 +149,9 @@ final class UserLosses {
                 .sorted(Comparator.<UserGroup>comparingInt(losers::count).thenComparing(UserGroup::bucketPrefix))
                 .forEach(group -> lossesByTable.put(
                         group.table(),
-                        "Of %d sampled users with rows of the table %s in the buckets %s[...], %d would lose most of that table."
+                        (group.isUnread()
+                                        ? "Of %d sampled users who can have rows of the table %s in the large buckets %s[...], %d would have none."
+                                        : "Of %d sampled users with rows of the table %s in the buckets %s[...], %d would lose most of that table.")
                                 .formatted(
                                         members.count(group),
                                         group.table(),
@@ -127,10 +165,21 @@ final class UserLosses {
         return reasons;
     }
 
+    /** Returns, for each grant of {@code plan}, rules that resolve only that grant. Several grants can share their buckets. */
+    private static List<CompiledRules> splitGrants(Plan plan) {
+        return plan.definitions().stream()
+                .flatMap(definition -> definition.grants().stream()
+                        .map(grant -> new Plan.Definition(definition.name(), definition.isDefault(), List.of(grant))))
+                .map(definition ->
+                        new CompiledRules(new Plan(List.of(), List.of(definition), plan.transcoder()), List.of()))
+                .toList();
+    }
+
     private static Slice readSlice(RequestContext user, Version version) {
+        Map<String, List<Bytes>> lookups = new HashMap<>();
         List<String> buckets;
         try {
-            buckets = Lists.transform(resolveBuckets(user, version).buckets(), ResolvedBucket::name);
+            buckets = Lists.transform(resolveBuckets(user, version, lookups).buckets(), ResolvedBucket::name);
         } catch (ServiceException e) {
             if (Stream.of(
                             RulesError.TOO_MANY_BUCKETS,
@@ -139,13 +188,14 @@ final class UserLosses {
                     .noneMatch(code -> ServiceException.hasCode(e, code))) {
                 throw e;
             }
-            return new Slice(version, List.of(), List.of(), e.getMessage());
+            return new Slice(version, List.of(), List.of(), lookups, e.getMessage());
         }
-        return new Slice(version, buckets, version.contents().sampleRows(buckets), null);
+        return new Slice(version, buckets, version.contents().sampleRows(buckets), lookups, null);
     }
 
-    private static BucketResolution resolveBuckets(RequestContext user, Version version) {
-        Map<String, List<Bytes>> lookups = new HashMap<>();
+    /** Adds the rows that the resolution needs to {@code lookups}. */
+    private static BucketResolution resolveBuckets(
+            RequestContext user, Version version, Map<String, List<Bytes>> lookups) {
         while (true) {
             BucketResolution resolution = version.rules().resolveBuckets(user, lookups::get);
             if (resolution.isComplete()) {

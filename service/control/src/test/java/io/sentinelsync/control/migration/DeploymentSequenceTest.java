@@ -341,6 +341,78 @@ class DeploymentSequenceTest {
                 .containsExactly(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rolled back", "held", "queued"})
+    void inheritsNoAudienceFromAReplacedVersion(String situation) {
+        if (situation.equals("queued")) {
+            deployRules("earlier");
+            runSeconds(2);
+        }
+        holdReasons = situation.equals("held") ? List.of("A table is empty.") : List.of();
+        deployRules("restricted", "north", "contractors");
+        runSeconds(20);
+        if (situation.equals("rolled back")) {
+            applyAction("rollback");
+        }
+
+        assertThatThrownBy(() -> deployRules("unrestricted")).hasMessageContaining("Remedy: pass --audience");
+        int version = deployRules("unrestricted", "north").version();
+        assertThat(listVersionsOpenTo("contractors")).doesNotContain(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unrestricted", "corrected"})
+    void releasesNoRulesWithoutTheirHeldAudience(String column) {
+        deployRules("good", "north", "contractors");
+        connectedAudiences = List.of("north", "contractors");
+        assertThat(deployRules("unrestricted", "north").holdReason()).isNotNull();
+
+        assertThatThrownBy(() -> deployRules(column)).hasMessageContaining("Remedy: pass --audience");
+        runSeconds(20);
+        assertThat(getState().candidate().highestPermille()).isZero();
+    }
+
+    @Test
+    void inheritsAudienceOfMigrationThatContinues() {
+        deployRules("second", "north", "mobile");
+        runSeconds(2);
+        deployRules("third");
+
+        assertThat(listVersionsOpenTo("mobile")).containsExactly(2, 3);
+    }
+
+    @Test
+    void migratesToRolledBackRulesThatAreDeployedAgain() {
+        deployRules("second");
+        runSeconds(20);
+        applyAction("rollback");
+
+        assertThat(deployRules("second").changed()).isTrue();
+        runSeconds(100);
+        assertThat(getState().candidate()).isNull();
+        assertThat(getState().active().rulesText()).contains("second");
+    }
+
+    @Test
+    void releasesHeldMigrationWhoseRulesAreDeployedWithAcceptedRowLoss() {
+        holdReasons = List.of("A table is empty.");
+        deployRules("second");
+        runSeconds(1);
+
+        var request =
+                new DeployRequest(createRequest("second").rules(), null, null, null, false, true, null, null, false);
+        assertThat(ruleSets.deployRules("north", request, 0).holdReason()).isNull();
+        runSeconds(100);
+        assertThat(getState().active().version()).isEqualTo(2);
+    }
+
+    @Test
+    void plansChangeOfAudienceWithUnchangedRules() {
+        assertThat(ruleSets.planDeployment("north", createRequest("good", "mobile"))
+                        .reason())
+                .contains("The deployment sets", "mobile");
+    }
+
     private MetadataView restoreExport(Map<String, Integer> versions) {
         MetadataView backup = MetadataBackup.parseExport(MetadataBackup.exportMetadata(metadata.getView()));
         return new FakeMetadata()
@@ -399,6 +471,7 @@ class DeploymentSequenceTest {
 
     private StreamHealth getHealth(StreamRecord stream) {
         boolean isLost = isActiveLost && stream.version() == 1;
-        return new StreamHealth(!isLost, isLost, stream.sealRequested() ? OptionalLong.of(1) : OptionalLong.empty());
+        return new StreamHealth(
+                !isLost, false, isLost, stream.sealRequested() ? OptionalLong.of(1) : OptionalLong.empty());
     }
 }

@@ -25,6 +25,7 @@ class MigrationPlannerTest {
     private final MigrationPlanner planner = new MigrationPlanner(() -> new StreamId(3), ignored -> holdReasons);
     private final Set<StreamId> laggingStreams = new HashSet<>();
     private final Set<StreamId> lostStreams = new HashSet<>();
+    private final Set<StreamId> blockedStreams = new HashSet<>();
     private boolean sealsComplete = true;
     private RuleSetState state = new RuleSetState(TokenPolicy.ofAudience("north"), OLD, null, 0)
             .startMigration(new Migration.Deployment(NEW, false, new Migration.Pace(10, 5)));
@@ -199,6 +200,53 @@ class MigrationPlannerTest {
         assertThat(state.candidate().migration().pace()).isEqualTo(new Migration.Pace(10, 5));
     }
 
+    @Test
+    void sealsAbortedCandidateWithoutUsersWhileActiveStreamIsNotCurrent() {
+        runSeconds(4);
+        applyAction("rollback");
+        runSeconds(10);
+        laggingStreams.add(OLD.id());
+        applyAction("abort");
+        runSeconds(2);
+
+        assertThat(state).isEqualTo(new RuleSetState(TokenPolicy.ofAudience("north"), OLD, null, FINAL_CHECKPOINT_ID));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"finish, 4", "finish, 11", "abort, 4", "abort, 11"})
+    void endsMigrationOfTwoBlockedStreamsOnlyOnCommand(String action, int secondsBeforeStall) {
+        runSeconds(secondsBeforeStall);
+        blockedStreams.addAll(List.of(OLD.id(), NEW.id()));
+        RuleSetState stalled = state;
+        runSeconds(60);
+        assertThat(state).isEqualTo(stalled);
+
+        applyAction(action);
+        runSeconds(15);
+        assertThat(state)
+                .isEqualTo(new RuleSetState(
+                        TokenPolicy.ofAudience("north"),
+                        action.equals("finish") ? NEW : OLD,
+                        null,
+                        FINAL_CHECKPOINT_ID));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void finishesToNoBlockedCandidateThatIsWorseThanTheActiveStream(boolean hasBeenCurrent) {
+        if (hasBeenCurrent) {
+            runSeconds(11);
+        } else {
+            applyAction("confirm");
+            blockedStreams.add(OLD.id());
+        }
+        blockedStreams.add(NEW.id());
+        applyAction("finish");
+        runSeconds(60);
+
+        assertThat(state.active()).isEqualTo(OLD);
+    }
+
     private void setPercent(double percent) {
         state = new MigrationCommand("set", percent, null).applyTo(state, List.of());
         runSeconds(10);
@@ -217,7 +265,8 @@ class MigrationPlannerTest {
     private StreamHealth getHealth(StreamRecord stream) {
         boolean isLost = lostStreams.contains(stream.id());
         return new StreamHealth(
-                !isLost && !laggingStreams.contains(stream.id()),
+                !isLost && !laggingStreams.contains(stream.id()) && !blockedStreams.contains(stream.id()),
+                blockedStreams.contains(stream.id()),
                 isLost,
                 stream.sealRequested() && sealsComplete ? OptionalLong.of(FINAL_CHECKPOINT_ID) : OptionalLong.empty());
     }

@@ -3,10 +3,15 @@ package io.sentinelsync.control.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.runtime.CompiledRules;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.bson.RawBsonDocument;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +36,44 @@ class RowLossesTest {
 
         assertThat(String.join(" ", RowLosses.describeLosses(serving, createVersion(from, lookup, rowCounts))))
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            crews WHERE supervisr | 1
+            crws WHERE supervisor | 1
+            crews WHERE deputy    | 0
+            """)
+    void reportsEmptiedLookupBesideAnotherOfItsCollection(String lookup, int reasonCount) {
+        assertThat(RowLosses.describeLosses(evaluateLookups("crews WHERE supervisor"), evaluateLookups(lookup)))
+                .hasSize(reasonCount);
+    }
+
+    @Test
+    void comparesNoSingleLookupsIfAnEarlierReleaseHasCounted() {
+        var candidate = new RowLosses.Version(
+                evaluateLookups("crews WHERE deputy").rules(), Map.of(new OutputTable("crews", true), 1L));
+
+        assertThat(RowLosses.describeLosses(evaluateLookups("crews WHERE supervisor"), candidate))
+                .isEmpty();
+    }
+
+    private static RowLosses.Version evaluateLookups(String lookup) {
+        CompiledRules rules = RulesCompiler.compileRules("""
+                config: {edition: 3}
+                streams:
+                  s:
+                    queries:
+                      - SELECT _id AS id FROM jobs WHERE crew IN (SELECT _id FROM %s = auth.user_id())
+                      - SELECT _id AS id FROM jobs WHERE crew IN (SELECT _id FROM crews WHERE technician = auth.user_id())
+                """.formatted(lookup), "rules.yaml", "app");
+        var bson = RawBsonDocument.parse("{_id: 1, technician: 'ann', supervisor: 'sue', deputy: 'bob'}")
+                .getByteBuffer();
+        Map<OutputTable, Long> counts = new HashMap<>();
+        rules.evaluateDocument("crews", Bytes.wrap(Arrays.copyOf(bson.array(), bson.limit()))).stream()
+                .flatMap(row -> OutputTable.streamCounted(row.bucket(), row.table()))
+                .forEach(table -> counts.put(table, 1L));
+        return new RowLosses.Version(rules, counts);
     }
 
     private static RowLosses.Version createVersion(String from, String lookup, String rowCounts) {

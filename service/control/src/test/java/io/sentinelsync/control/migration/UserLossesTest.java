@@ -14,6 +14,8 @@ import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.Subscription;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.runtime.CompiledRules;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -113,12 +115,54 @@ class UserLossesTest {
                 .startsWith("Of 1 sampled users, 1 could no longer sync");
     }
 
+    @Test
+    void reportsLossOfMinorityWhoseQuerySharesBuckets() {
+        String rules = """
+                config: {edition: 3}
+                streams:
+                  work:
+                    auto_subscribe: true
+                    queries:
+                      - SELECT _id AS id FROM jobs WHERE owner = auth.parameter('employee')
+                      - SELECT _id AS id FROM jobs WHERE owner IN auth.parameter('supervised')
+                """;
+        List<RequestContext> users = new ArrayList<>(USERS);
+        users.add(new RequestContext("{\"supervised\": [\"u1\", \"u2\"]}", "{}", true, List.of()));
+
+        assertThat(UserLosses.describeLosses(
+                        users, createVersion(rules), createVersion(rules.replace("'supervised'", "'supervisd'"))))
+                .singleElement()
+                .asString()
+                .startsWith("Of 1 sampled users with rows of the table jobs ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"connection.parameter('crw'), 1", "lower(connection.parameter('crew')), 0"})
+    void reportsLossOfTableBeyondTheRowsThatWereRead(String parameter, int reasonCount) {
+        String rules = """
+                config: {edition: 3}
+                streams:
+                  work:
+                    auto_subscribe: true
+                    queries:
+                      - SELECT _id AS id FROM jobs WHERE crew = connection.parameter('crew')
+                      - SELECT _id AS id FROM parts WHERE crew = %s
+                """;
+
+        assertThat(UserLosses.describeLosses(
+                        USERS,
+                        createVersion(rules.formatted("connection.parameter('crew')")),
+                        createVersion(rules.formatted(parameter))))
+                .hasSize(reasonCount)
+                .allMatch(reason -> reason.contains("the table parts"));
+    }
+
     private static List<String> describeLosses(String candidateRules) {
         return UserLosses.describeLosses(USERS, createVersion(RULES), createVersion(candidateRules));
     }
 
     private static UserLosses.Version createVersion(String text) {
-        SyncRules rules = RulesCompiler.compileRules(text, "rules.yaml", "app");
+        CompiledRules rules = RulesCompiler.compileRules(text, "rules.yaml", "app");
         ListMultimap<String, BucketRow> rows = ArrayListMultimap.create();
         for (String collection : List.of("catalog", "jobs", "sites", "members", "parts", "manuals")) {
             for (int index = 0; index < 3 * USER_COUNT; index++) {

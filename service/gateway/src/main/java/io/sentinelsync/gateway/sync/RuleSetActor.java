@@ -16,6 +16,7 @@ import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.stream.ObservedRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ import java.util.stream.Collectors;
  * one serial executor. Public methods are thread-safe and hand their work to it.
  */
 public final class RuleSetActor {
+    private static final int MAX_SAMPLED_LARGE_CONTEXT_BYTES = 4 << 20;
+
     /** The interval at which the owner must call {@link #onTimer}. */
     public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
@@ -167,15 +170,28 @@ public final class RuleSetActor {
 
     /**
      * Returns the requests of up to {@code maxCount} sessions. They are in the order of a hash of the user ID, so the time
-     * of a connect does not bias the sample. Large contexts are omitted, which bounds the size of the result.
+     * of a connect does not bias the sample. Large contexts have a byte limit, which bounds the size of the result.
      */
     public CompletableFuture<List<RequestContext>> sampleUsers(int maxCount) {
         return CompletableFuture.supplyAsync(
-                () -> sessionsByUser.values().stream()
-                        .map(Session::getRequestContext)
-                        .filter(context -> StreamRequest.estimateContextBytes(context) < StreamRequest.BYTES_PER_WEIGHT)
-                        .limit(maxCount)
-                        .toList(),
+                () -> {
+                    List<RequestContext> sample = new ArrayList<>();
+                    int largeContextBytes = 0;
+                    for (Session session : sessionsByUser.values()) {
+                        if (sample.size() == maxCount) {
+                            break;
+                        }
+                        RequestContext context = session.getRequestContext();
+                        int byteCount = StreamRequest.estimateContextBytes(context);
+                        if (byteCount < StreamRequest.BYTES_PER_WEIGHT) {
+                            sample.add(context);
+                        } else if (largeContextBytes < MAX_SAMPLED_LARGE_CONTEXT_BYTES) {
+                            sample.add(context);
+                            largeContextBytes += byteCount;
+                        }
+                    }
+                    return sample;
+                },
                 scheduler);
     }
 

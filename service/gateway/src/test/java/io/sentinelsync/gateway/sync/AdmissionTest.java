@@ -147,8 +147,10 @@ class AdmissionTest {
         assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
     }
 
-    @Test
-    void samplesUserWhoseRequestReportsManyBuckets() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40_000})
+    void samplesUserWithManyBucketsOrLargeClaims(int claimLength) {
+        ana.noteClaim = "x".repeat(claimLength);
         for (int index = 0; index < 500; index++) {
             ana.client.addForeignBucket(firstStream.getId() + "#bucket" + index);
         }

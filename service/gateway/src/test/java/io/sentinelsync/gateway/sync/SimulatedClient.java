@@ -28,6 +28,7 @@ final class SimulatedClient {
     final ModelSyncClient client = new ModelSyncClient();
     final String userId;
     final List<List<SyncLine>> receivedWrites = new ArrayList<>();
+    String noteClaim = "";
 
     /** A failure that disconnects the client instead of failing the test. */
     @Nullable
@@ -77,7 +78,7 @@ final class SimulatedClient {
         Connection(RuleSetActor actor) {
             StreamRequest request = RequestParser.parseStreamRequest(
                     RequestParser.parseJson(client.createRequest().getBytes(UTF_8)),
-                    Json.encode(Map.of("sub", userId)).toUtf8());
+                    Json.encode(Map.of("sub", userId, "note", noteClaim)).toUtf8());
             session = actor.openSession(
                     new AuthenticatedUser(
                             userId,

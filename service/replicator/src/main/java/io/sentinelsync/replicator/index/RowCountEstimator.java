@@ -2,7 +2,6 @@ package io.sentinelsync.replicator.index;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
-import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.source.DocumentKey;
@@ -98,8 +97,7 @@ public final class RowCountEstimator {
         while (!page.isEmpty()) {
             page.values().stream()
                     .flatMap(record -> IndexRecords.decodeRows(record).keySet().stream()
-                            .map(row -> new OutputTable(
-                                    RowKey.decode(row.rowKey()).table(), Buckets.isLookup(row.bucket())))
+                            .flatMap(row -> OutputTable.streamCounted(row.bucket(), RowKey.decodeTable(row.rowKey())))
                             .distinct())
                     .forEach(table -> rowCounts.merge(table, weight, Double::sum));
             page = index.readRange(IndexKeys.getSuccessor(page.lastKey()), end, PAGE_LENGTH);

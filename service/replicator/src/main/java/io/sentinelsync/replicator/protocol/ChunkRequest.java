@@ -13,7 +13,7 @@ import java.util.List;
  * @param allowsSplit whether the chunk may start inside a range, which leaves the stream with one more range
  */
 public record ChunkRequest(List<PendingRange> ranges, int maxDocumentCount, boolean allowsSplit, Priority priority) {
-    /** For which other streams a read may be delayed. */
+    /** In rising order, which reads a worker starts first, and for which other streams it may delay a read. */
     public enum Priority {
         /** No confirmation waits for the scan. It waits for any stream. */
         BACKGROUND,

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadPlanner {
     static final Comparator<Participant> PRIORITY = Comparator.comparing(
-                    (Participant participant) -> !participant.request.isUrgent())
+                    (Participant participant) -> participant.request.priority(), Comparator.reverseOrder())
             .thenComparing((first, second) -> Long.signum(first.queuedAtNanos - second.queuedAtNanos));
 
     /** A read from the start of {@code range}. The first of {@code members} has the highest priority. */

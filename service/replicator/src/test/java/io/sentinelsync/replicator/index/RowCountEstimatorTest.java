@@ -54,7 +54,7 @@ class RowCountEstimatorTest implements IndexReader {
                 new IndexChange(createKey("jobs", 3), IndexRecords.encodeRejection("too deep"))));
 
         assertThat(RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes))
-                .isEqualTo(Map.of(JOBS, 3L, new OutputTable("jobs", true), 1L));
+                .isEqualTo(Map.of(JOBS, 3L, new OutputTable("jobs", true), 1L, new OutputTable("~jobs|0", true), 1L));
     }
 
     @Test

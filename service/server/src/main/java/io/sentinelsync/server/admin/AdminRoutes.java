@@ -92,9 +92,11 @@ public final class AdminRoutes {
         router.addRoute(
                 "POST /admin/rule-sets/:name/migration",
                 request -> ruleSets.controlMigration(
-                        request.getParameter("name"),
-                        request.decodeBody(MigrationCommand.class),
-                        () -> countConnections(status, request.getParameter("name"))));
+                        request.getParameter("name"), request.decodeBody(MigrationCommand.class), () -> {
+                            // The command deploys rules, so it reads the source and can enable post-images there.
+                            sentinel.checkOwnership();
+                            return countConnections(status, request.getParameter("name"));
+                        }));
         router.addCommand("DELETE /admin/rule-sets/:name", request -> {
             ruleSets.deleteRuleSet(request.getParameter("name"));
         });

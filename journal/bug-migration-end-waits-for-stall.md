@@ -1,0 +1,9 @@
+# The end of a migration waited for the stall that it should end
+
+- **Found by** an independent model tester.
+- **Symptom.** Corrected rules stayed queued behind a rolled-back version while the serving stream was stalled, and `finish` freed nothing on a full disk.
+- **Cause.** `MigrationPlanner` required a current destination for every step, also for sealing a stream without users.
+- **Fix.** An aborted stream without users is sealed at once. If both streams are stalled by a cause that needs the operator, `abort` and `finish` also move users
+  and seal. The seal still yields the lower bound, so no checkpoint falls. An outage of the source does not count: the moved clients would all download at its end.
+- **Tests.** `MigrationPlannerTest.sealsAbortedCandidateWithoutUsersWhileActiveStreamIsNotCurrent` and `endsMigrationOfTwoBlockedStreamsOnlyOnCommand` failed without the fix.
+- **Cost.** The bound can exceed the stalled survivor's last checkpoint. Connecting clients then wait until it publishes.

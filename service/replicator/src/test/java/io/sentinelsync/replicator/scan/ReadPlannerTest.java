@@ -1,0 +1,30 @@
+package io.sentinelsync.replicator.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.protocol.ChunkRequest.Priority;
+import io.sentinelsync.source.KeyRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReadPlannerTest {
+    @Test
+    void startsImmediateReadBeforeReadsThatHaveWaitedLonger() {
+        Participant background = createParticipant(1, Priority.BACKGROUND);
+        Participant urgent = createParticipant(2, Priority.URGENT);
+        Participant immediate = createParticipant(3, Priority.IMMEDIATE);
+
+        assertThat(ReadPlanner.planRead(List.of(background, urgent, immediate)).members())
+                .containsExactly(immediate);
+        assertThat(ReadPlanner.planRead(List.of(background, urgent)).members()).containsExactly(urgent);
+    }
+
+    private static Participant createParticipant(int queuedAtNanos, Priority priority) {
+        var range = new PendingRange("collection" + queuedAtNanos, KeyRange.ALL, 1, 0);
+        return new Participant(
+                new StreamId(queuedAtNanos), new ChunkRequest(List.of(range), 1, true, priority), queuedAtNanos, 3);
+    }
+}
