@@ -48,6 +48,7 @@ import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
@@ -309,6 +310,20 @@ public final class IngestService implements AutoCloseable {
                     .get(NodeRecord.TABLE.getKey(node))
                     .map(record -> cluster.rpc().call(record.address(), method, request, timeout))
                     .orElseGet(() -> failedFuture(createNoSpoolError(node)));
+        }
+
+        @Override
+        public boolean hasFailed(NodeId node) {
+            return cluster.metadata()
+                    .getView()
+                    .get(NodeRecord.TABLE.getKey(node))
+                    .filter(NodeRecord::failed)
+                    .isPresent();
+        }
+
+        @Override
+        public SentinelEpoch getEpoch() {
+            return SentinelEpoch.readFrom(cluster.metadata().getView());
         }
 
         @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.SourceError;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No stream re-snapshots while the source, or a spool that will return, holds its position. */
 @ParameterizedClass(name = "seed={0}")
@@ -80,6 +82,57 @@ class IngestLivenessTest extends ScenarioTestBase {
         assertThat(stall.message()).contains("third");
         writeFor(BEYOND_RETENTION);
         assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void resnapshotsOnceNodeOfAwaitedSpoolHasFailed() {
+        recordOnlyOnThirdSpool();
+        spools.get(2).crashSpool();
+        spools.subList(0, 2).forEach(ModelSpool::startSpool);
+        stream.electLeader();
+        writeFor(Duration.ofSeconds(10));
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+
+        spools.get(2).hasFailed = true;
+        writeFor(Duration.ofSeconds(20));
+
+        assertThat(stream.getProgress().resnapshotCount()).isOne();
+        assertResnapshotsOnce(SourceError.RESUME_TOKEN_EXPIRED);
+    }
+
+    /** A node that has returned counts as failed until it has settled. */
+    @Test
+    void resumesFromSpoolThatAnswersAlthoughItsNodeCountsAsFailed() {
+        recordOnlyOnThirdSpool();
+        spools.get(2).hasFailed = true;
+        spools.get(2).refusesCopies = true;
+        spools.forEach(ModelSpool::startSpool);
+        stream.electLeader();
+
+        assertAppliedEveryWriteOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsSilentTokensOnlyForLaterEpoch(boolean restartsProcesses) {
+        source.moveToShorterLog();
+        writeFor(Duration.ofSeconds(30));
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+
+        simulation.metadata.updateEpoch(latest -> latest.createSuccessor(0, 0), () -> {});
+        if (restartsProcesses) {
+            stream.getLeader().crashLeader();
+            spools.forEach(ModelSpool::crashSpool);
+            writeFor(Duration.ofSeconds(2));
+            spools.forEach(ModelSpool::startSpool);
+            stream.electLeader();
+        }
+        writeFor(Duration.ofSeconds(15));
+
+        assertThat(stream.getProgress().resnapshotCount()).isOne();
+        long firstCounter = simulation.metadata.getLatestEpoch().firstCounter();
+        assertThat(spools).allMatch(spool -> spool.getStatus().lastCounter() > firstCounter);
+        simulation.awaitConvergence();
     }
 
     @Test

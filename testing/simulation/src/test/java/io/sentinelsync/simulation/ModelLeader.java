@@ -241,6 +241,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
 
     private void handlePeriodicTimer(long nowNanos) {
         protocol.observeRuleSet(simulation.checkpointLowerBound, 0);
+        protocol.observeEpoch(simulation.metadata.getLocalEpoch().epoch());
         for (ModelStream other : simulation.streams) {
             if (!other.equals(stream) && loop.drawChance(0.1)) {
                 protocol.observeRuleSet(0, other.getProgress().checkpointId());

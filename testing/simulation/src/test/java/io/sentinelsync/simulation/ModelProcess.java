@@ -10,6 +10,7 @@ import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.replicator.scan.ScanEnvironment;
 import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceException;
@@ -100,6 +101,16 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
 
     void receiveMessage(Runnable action) {
         loop.sendMessage(() -> runTask(action));
+    }
+
+    @Override
+    public boolean hasFailed(NodeId node) {
+        return simulation.spools.get(listSpools().indexOf(node)).hasFailed;
+    }
+
+    @Override
+    public SentinelEpoch getEpoch() {
+        return simulation.metadata.getLocalEpoch();
     }
 
     @Override

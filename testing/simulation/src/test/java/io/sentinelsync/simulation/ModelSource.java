@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -155,6 +156,7 @@ final class ModelSource {
     private final EventLoop loop;
     private final List<Commit> log = new ArrayList<>(List.of(new Commit()));
     private final Map<ResumeToken, Commit> tokens = new HashMap<>();
+    private final Set<ResumeToken> futureTokens = new HashSet<>();
     private final Map<Long, List<Commit>> sentinelWritesByCounter = new HashMap<>();
     private List<Runnable> commitListeners = new ArrayList<>();
     private final Map<String, List<PendingRange>> splits = new HashMap<>();
@@ -329,6 +331,12 @@ final class ModelSource {
         closeCursors();
     }
 
+    /** Acts as a new server with a shorter log, which accepts the earlier tokens as positions in its future. */
+    void moveToShorterLog() {
+        futureTokens.addAll(tokens.keySet());
+        closeCursors();
+    }
+
     void closeCursors() {
         cursorGeneration++;
         notifyListeners();
@@ -337,6 +345,9 @@ final class ModelSource {
     Cursor openCursor(CollectionFilter filter, ResumeToken token) {
         checkAvailable();
         int nextIndex = log.size();
+        if (futureTokens.contains(token)) {
+            return new Cursor(filter, Integer.MAX_VALUE);
+        }
         if (token != null) {
             Commit commit = tokens.get(token);
             if (commit == null) {

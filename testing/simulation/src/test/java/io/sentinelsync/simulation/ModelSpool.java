@@ -51,6 +51,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     long maxBytes = Long.MAX_VALUE;
     boolean isCutOffFromSource;
     boolean ignoresMetadata;
+    boolean hasFailed;
     boolean refusesReads;
     boolean refusesCopies;
     Duration readDelay = Duration.ZERO;

@@ -60,7 +60,7 @@ public final class CursorRouter {
     @GuardedBy("this")
     private final Set<NodeId> rejectedSpools = new HashSet<>();
 
-    /** The spools that told the previous cursor that they hold nothing beyond {@link #lastStart}. */
+    /** The spools that told the previous cursor that they hold nothing beyond {@link #lastStart}, or are lost. */
     @GuardedBy("this")
     private List<NodeId> lackingSpools = List.of();
 
@@ -168,8 +168,9 @@ public final class CursorRouter {
                         SpoolError.SPOOL_AWAITED,
                         """
                 The source cannot continue from counter=%d (%s), but the spools of nodes=%s may hold the events and do not \
-                answer. Clients stay at the last checkpoint. Remedy: start those nodes or repair their disks. If they are \
-                lost, remove them or run `stream resnapshot` for streamId=%s.\
+                answer. Clients stay at the last checkpoint. Remedy: start those nodes or repair their disks. The stream \
+                re-snapshots once they have been unreachable for cluster.replacement_timeout, or at `stream resnapshot` for \
+                streamId=%s.\
                 """.formatted(position.counter(), cause.getCode(), awaited, streamId),
                         cause);
     }

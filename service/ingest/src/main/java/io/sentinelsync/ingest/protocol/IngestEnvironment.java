@@ -2,6 +2,7 @@ package io.sentinelsync.ingest.protocol;
 
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.rpc.RpcMethod;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,12 @@ public interface IngestEnvironment {
 
     /** Returns the nodes that have a spool, in the order in which they become readers. Leaving ones are last. */
     List<NodeId> listSpools();
+
+    /** Returns whether the coordinator has found {@code node} unreachable for the replacement timeout. */
+    boolean hasFailed(NodeId node);
+
+    /** Returns the sentinel's epoch in this node's copy of the metadata. */
+    SentinelEpoch getEpoch();
 
     /** The result completes on a thread that must not block. */
     <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout);

@@ -50,6 +50,9 @@ public final class SourceReader {
     @GuardedBy("this")
     private long startCounter;
 
+    @GuardedBy("this")
+    private long currentEpoch;
+
     /** Null while the reader is stopped. */
     @GuardedBy("this")
     private @Nullable CollectionFilter coverage;
@@ -107,6 +110,13 @@ public final class SourceReader {
             startCounter = Math.min(neededCounter, spool.getLastCounter()) - 1;
             resetLiveness(nowNanos);
             supervisor.markProgress();
+        }
+        long epoch = environment.getEpoch().epoch();
+        if (epoch != currentEpoch) {
+            currentEpoch = epoch;
+            if (isOutdated(getResumePoint())) {
+                supervisor.closeCursor(nowNanos);
+            }
         }
         if (!newCoverage.equals(coverage) || (skipsHeldEvents && supervisor.isOpen())) {
             supervisor.closeCursor(nowNanos);
@@ -184,13 +194,27 @@ public final class SourceReader {
 
     /** Returns the token from which the cursor reads the first events that the spool lacks, or null for the present. */
     private synchronized @Nullable ResumeToken startRecorder(CollectionFilter selected) {
+        if (isOutdated(getResumePoint())) {
+            discardPosition();
+        }
         ResumePoint resumePoint = getResumePoint();
         if (resumePoint == null || spool.getHeldCounters().contains(getCounter())) {
             ResumePoint held = spool.findResumePoint(resumePoint == null ? startCounter : getCounter());
-            resumePoint = held == null ? resumePoint : held;
+            if (isOutdated(held)) {
+                held = spool.findResumePoint(environment.getEpoch().firstCounter());
+            }
+            resumePoint = held == null || isOutdated(held) ? resumePoint : held;
         }
         recorder = new SegmentRecorder(spool, selected, resumePoint, settings.segmentBytes(), random);
         return resumePoint == null ? null : resumePoint.token();
+    }
+
+    /**
+     * No stream can resume across a change of the epoch. The earlier epoch's tokens can be those of another server, for which
+     * the source may accept a cursor that delivers nothing.
+     */
+    private synchronized boolean isOutdated(@Nullable ResumePoint resumePoint) {
+        return resumePoint != null && resumePoint.sentinel().epoch() < currentEpoch;
     }
 
     private synchronized void closeCursor() {

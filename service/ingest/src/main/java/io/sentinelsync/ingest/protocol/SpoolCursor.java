@@ -181,13 +181,18 @@ final class SpoolCursor implements AsyncCursor {
         return isExhausted;
     }
 
-    /** Returns the spools that have answered that they hold nothing beyond {@code sentinel}. */
+    /**
+     * Returns the spools that have answered that they hold nothing beyond {@code sentinel}, and those that have not answered
+     * and whose nodes count as failed.
+     */
     synchronized List<NodeId> listSpoolsLacking(@Nullable SentinelId sentinel) {
         if (!position.sentinel().equals(sentinel)) {
             return List.of();
         }
         return sessions.values().stream()
-                .filter(session -> session.failure == null ? session.isBehind : session.failure != Failure.UNREACHABLE)
+                .filter(session -> session.failure == null
+                        ? session.isBehind
+                        : session.failure != Failure.UNREACHABLE || environment.hasFailed(session.node))
                 .map(session -> session.node)
                 .toList();
     }

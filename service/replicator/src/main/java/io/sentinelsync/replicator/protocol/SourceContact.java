@@ -11,11 +11,22 @@ final class SourceContact {
     private final long stallTimeoutNanos;
     private final FailureStreak failures;
     private long progressAtNanos;
+    private long eventAtNanos;
 
     SourceContact(long stallTimeoutNanos, long nowNanos) {
         this.stallTimeoutNanos = stallTimeoutNanos;
         failures = new FailureStreak(stallTimeoutNanos);
         progressAtNanos = nowNanos;
+        eventAtNanos = nowNanos;
+    }
+
+    void recordEvent(long nowNanos) {
+        eventAtNanos = nowNanos;
+    }
+
+    /** Returns whether the stream has waited for the stall timeout without an event of any kind. */
+    boolean isSilent(long nowNanos) {
+        return Math.min(getSilenceNanos(nowNanos), nowNanos - eventAtNanos) >= stallTimeoutNanos;
     }
 
     /** Records that the stream accepted a new sentinel event, or was not waiting for one. */

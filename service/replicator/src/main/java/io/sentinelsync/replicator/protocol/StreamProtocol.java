@@ -130,6 +130,7 @@ public final class StreamProtocol {
                 break;
             }
             cursor.markActive(nowNanos);
+            contact.recordEvent(nowNanos);
             if (event instanceof EvaluatedDocument document) {
                 handleDocument(document, nowNanos);
             } else if (event instanceof StreamEvent.Sentinel sentinel) {
@@ -491,6 +492,16 @@ public final class StreamProtocol {
         if (suspension != null) {
             cursor.closeCursor(nowNanos);
         } else {
+            SentinelId last = position.getLastSentinel();
+            if (last != null && last.epoch() < currentEpoch && contact.isSilent(nowNanos)) {
+                // The token can be another server's, for which the source accepts a cursor that delivers nothing.
+                snapshots.restartSnapshot(
+                        Reason.of(
+                                ReplicatorError.SENTINEL_EPOCH_CHANGED,
+                                "The position has epoch=%d, which epoch=%d has replaced."
+                                        .formatted(last.epoch(), currentEpoch)),
+                        nowNanos);
+            }
             cursor.closeIfSilent(barriers.getOutstandingNanos(nowNanos), nowNanos);
             cursor.openIfDue(nowNanos);
         }
