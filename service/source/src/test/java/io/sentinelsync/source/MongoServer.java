@@ -61,10 +61,17 @@ public final class MongoServer implements AutoCloseable {
         List<String> options = listMemberOptions(directory);
         options.addAll(List.of(extraOptions));
         var server = new MongoServer(directory, options);
-        server.runAdminCommand("{replSetInitiate: {_id: '%s', configsvr: %b, members: [{_id: 0, host: '%s'}]}}"
-                .formatted(REPLICA_SET, options.contains("--configsvr"), server.getAddress()));
-        server.waitUntilHelloHas("isWritablePrimary");
+        server.initiateReplicaSet();
         return server;
+    }
+
+    /** Kills this only member, and starts a new replica set on the empty {@code directory} at the same address. */
+    public void rebuildReplicaSet(Path directory) throws IOException {
+        killProcess();
+        Files.createDirectories(directory);
+        command.replaceAll(option -> option.startsWith("--dbpath=") ? "--dbpath=" + directory : option);
+        startProcess();
+        initiateReplicaSet();
     }
 
     /** Starts a member that never becomes the primary, adds it to this primary's set, and returns when it serves reads. */
@@ -199,6 +206,12 @@ public final class MongoServer implements AutoCloseable {
                 "--oplogSize=1024",
                 // With 2 GB, the server can refuse the largest transaction of the tests as too large for its cache.
                 "--wiredTigerCacheSizeGB=4"));
+    }
+
+    private void initiateReplicaSet() {
+        runAdminCommand("{replSetInitiate: {_id: '%s', configsvr: %b, members: [{_id: 0, host: '%s'}]}}"
+                .formatted(REPLICA_SET, command.contains("--configsvr"), getAddress()));
+        waitUntilHelloHas("isWritablePrimary");
     }
 
     private void startProcess() throws IOException {

@@ -27,12 +27,13 @@ final class DriverErrors {
     static final int NAMESPACE_EXISTS = 48;
     static final int MAX_TIME_EXPIRED = 50;
     static final int DUPLICATE_KEY = 11000;
+    private static final int UNAUTHORIZED = 13;
     private static final int INVALID_OPTIONS = 72;
     private static final int COMMAND_NOT_SUPPORTED = 115;
     private static final int OBJECT_TOO_LARGE = 10334;
 
     /** Unauthorized, AuthenticationFailed and AtlasError. */
-    private static final Set<Integer> ACCESS_CODES = Set.of(13, 18, 8000);
+    private static final Set<Integer> ACCESS_CODES = Set.of(UNAUTHORIZED, 18, 8000);
 
     /** CappedPositionLost and ChangeStreamHistoryLost. */
     private static final Set<Integer> HISTORY_LOST_CODES = Set.of(136, 286);
@@ -143,6 +144,13 @@ final class DriverErrors {
     static boolean isRefusal(SourceException error) {
         return error.getCause() instanceof MongoCommandException cause
                 && !TRANSIENT_CODES.contains(cause.getErrorCode());
+    }
+
+    /** Returns whether the connection has no user, as after dropUser. A missing privilege has the same code. */
+    static boolean isLogout(MongoException error) {
+        return error instanceof MongoCommandException rejection
+                && rejection.getErrorCode() == UNAUTHORIZED
+                && rejection.getErrorMessage().contains("requires authentication");
     }
 
     static SourceException createClosedError(@Nullable Throwable cause) {

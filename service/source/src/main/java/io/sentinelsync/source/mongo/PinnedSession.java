@@ -40,6 +40,7 @@ final class PinnedSession implements AutoCloseable {
     private final String database;
     private final PinningServerSelector.Pin pin;
     private final @Nullable TimeoutLevel timeout;
+    private final ClientRecovery recovery;
     private final ClientSession session;
 
     PinnedSession(
@@ -47,13 +48,19 @@ final class PinnedSession implements AutoCloseable {
             Duration readTimeout,
             String database,
             PinningServerSelector.Pin pin,
-            @Nullable TimeoutLevel timeout) {
+            @Nullable TimeoutLevel timeout,
+            ClientRecovery recovery) {
         this.client = client;
         this.readTimeout = readTimeout;
         this.database = database;
         this.pin = pin;
         this.timeout = timeout;
-        this.session = client.startSession(SESSION_OPTIONS);
+        this.recovery = recovery;
+        try {
+            session = client.startSession(SESSION_OPTIONS);
+        } catch (IllegalStateException e) {
+            throw DriverErrors.createClosedError(e);
+        }
     }
 
     /** Returns the name of the replicated database. */
@@ -87,6 +94,8 @@ final class PinnedSession implements AutoCloseable {
         } catch (MongoException e) {
             if (e instanceof MongoSocketReadTimeoutException) {
                 recordTimeout();
+            } else if (DriverErrors.isLogout(e)) {
+                recovery.recordLogout(client);
             }
             pin.recordFailure();
             throw e instanceof MongoTimeoutException selectionTimeout

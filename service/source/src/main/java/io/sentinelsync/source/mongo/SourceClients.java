@@ -4,12 +4,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoException;
 import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.connection.ServerDescription;
 import com.mongodb.spi.dns.DnsClient;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceMember;
 import io.sentinelsync.source.SourceSettings;
@@ -20,9 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The driver clients of one source. The driver fixes the read timeout per client, so each {@link TimeoutLevel} has its
@@ -30,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * bump must not interrupt the cursors there.
  */
 final class SourceClients implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceClients.class);
     private static final Duration READ_CLIENT_HEARTBEAT = Duration.ofSeconds(2);
     private static final Executor LOOKUP_RETRY = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, task -> {
         var thread = new Thread(task, "source-dns");
@@ -42,6 +54,9 @@ final class SourceClients implements AutoCloseable {
     private final ServerHealth health = new ServerHealth();
     private final ReconnectionDetector reconnections = new ReconnectionDetector();
     private final PinningServerSelector selector = new PinningServerSelector(health);
+    private final ClientRecovery recovery = new ClientRecovery(this::tryNewClient);
+    private final ScheduledExecutorService recoveryExecutor =
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("source-recovery"));
 
     @GuardedBy("this")
     private final Map<Duration, MongoClient> readClients = new HashMap<>();
@@ -57,6 +72,9 @@ final class SourceClients implements AutoCloseable {
         ClientSettings.checkSettings(settings);
         this.settings = settings;
         resolveSettings(dnsClient);
+        long intervalMillis = ClientRecovery.CHECK_INTERVAL.toMillis();
+        PeriodicTasks.scheduleTask(
+                recoveryExecutor, this::replaceOutdatedClients, intervalMillis, intervalMillis, MILLISECONDS);
     }
 
     /** Opens a session that reports its timeouts and slow replies to {@code timeout}. */
@@ -138,9 +156,46 @@ final class SourceClients implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        readClients.values().forEach(MongoClient::close);
-        if (writeClient != null) {
-            writeClient.close();
+        recoveryExecutor.shutdownNow();
+        listClients().forEach(MongoClient::close);
+    }
+
+    private synchronized List<MongoClient> listClients() {
+        return Stream.concat(readClients.values().stream(), Stream.ofNullable(writeClient))
+                .toList();
+    }
+
+    private void replaceOutdatedClients() {
+        List<MongoClient> outdated = recovery.findOutdatedClients(listClients());
+        if (outdated.isEmpty()) {
+            return;
+        }
+        LOG.info(
+                "Replacing clientCount={} driver clients, because only a new one can use the source.", outdated.size());
+        synchronized (this) {
+            readClients.values().removeAll(outdated);
+            if (outdated.contains(writeClient)) {
+                createWriteClient();
+            }
+        }
+        outdated.forEach(MongoClient::close);
+    }
+
+    /** The trial client has no listeners, so its heartbeats do not count as those of a usable client. */
+    private boolean tryNewClient() {
+        MongoClientSettings trialSettings = MongoClientSettings.builder(requireResolved(driverSettings))
+                .applyToSocketSettings(
+                        socket -> socket.readTimeout(getBaseTimeout().toMillis(), MILLISECONDS))
+                .build();
+        try (MongoClient client = MongoClients.create(trialSettings)) {
+            // Unlike ping, this command fails on a connection that has no user.
+            BsonDocument command = BsonDocument.parse(
+                    "{listCollections: 1, nameOnly: true, filter: {name: '%s'}}".formatted(SentinelStore.COLLECTION));
+            client.getDatabase(settings.database()).runCommand(command, ReadPreference.primary(), Bytes.class);
+            return ClientRecovery.hasWritableServer(client);
+        } catch (MongoException e) {
+            // The streams report the same failure of their own commands.
+            return false;
         }
     }
 
@@ -151,7 +206,7 @@ final class SourceClients implements AutoCloseable {
 
     private PinnedSession openSession(
             MongoClient client, Duration readTimeout, PinningServerSelector.Pin pin, @Nullable TimeoutLevel timeout) {
-        return new PinnedSession(client, readTimeout, settings.database(), pin, timeout);
+        return new PinnedSession(client, readTimeout, settings.database(), pin, timeout, recovery);
     }
 
     private void resolveSettings(@Nullable DnsClient dnsClient) {
