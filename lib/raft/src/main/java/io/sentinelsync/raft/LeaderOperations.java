@@ -241,7 +241,7 @@ final class LeaderOperations {
         }
         // Ratis would wait for a silent member until its staging timeout, and refuse leadership transfers meanwhile.
         RaftProtocol.ProbeReply reply =
-                RecoveryProbe.probeMember(member.getGroup(), added, false).join();
+                RecoveryProbe.probeMember(member.getHost(), member.getGroup().getGroupId(), added, false).join();
         if (reply.report() == null) {
             throw new IOException("it is unreachable or has not opened the log");
         }

@@ -44,6 +44,13 @@ public interface RaftHost extends AutoCloseable {
 
     Optional<ReplicatedLog> findLog(long groupId);
 
+    /**
+     * Asks {@code remainingMembers}, which are all of a group's members and joining members except those that will never return,
+     * whether they lack a majority of its voters. Completes with false while one of them does not answer. This node need
+     * not be a member. Never fails.
+     */
+    CompletableFuture<Boolean> hasLostMajority(long groupId, List<Member> remainingMembers);
+
     /** Returns the groups that have files on this node, open or not. */
     Set<Long> listStoredGroups();
 

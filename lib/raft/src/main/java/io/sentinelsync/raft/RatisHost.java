@@ -171,6 +171,11 @@ final class RatisHost implements RaftHost {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasLostMajority(long groupId, List<Member> remainingMembers) {
+        return MajorityLossCheck.probeMembers(context, groupId, remainingMembers);
+    }
+
+    @Override
     public Set<Long> listStoredGroups() {
         String[] names = directory.toFile().list((parent, name) -> name.matches("[0-9a-f]{1,16}"));
         return names == null

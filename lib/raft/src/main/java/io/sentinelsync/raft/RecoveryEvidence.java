@@ -68,7 +68,7 @@ final class RecoveryEvidence {
     CompletableFuture<Boolean> proveLogComplete(List<Member> members) {
         Map<NodeId, TermGaps> evidence = new ConcurrentHashMap<>();
         return CompletableFuture.allOf(members.stream()
-                        .map(member -> RecoveryProbe.probeMember(group, member, false)
+                        .map(member -> RecoveryProbe.probeMember(group.getHost(), group.getGroupId(), member, false)
                                 .thenAccept(reply -> {
                                     if (reply.report() != null && reply.termGaps() != null) {
                                         evidence.put(

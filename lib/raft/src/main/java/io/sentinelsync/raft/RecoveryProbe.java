@@ -36,11 +36,9 @@ final class RecoveryProbe {
 
     /** Completes with a reply without a report if {@code target} does not answer. */
     static CompletableFuture<RaftProtocol.ProbeReply> probeMember(
-            GroupContext group, Member target, boolean requestNoOp) {
-        var request = new RaftProtocol.ProbeRequest(
-                group.getGroupId(), group.getHost().self(), requestNoOp);
-        return group.getHost()
-                .rpc()
+            HostContext host, long groupId, Member target, boolean requestNoOp) {
+        var request = new RaftProtocol.ProbeRequest(groupId, host.self(), requestNoOp);
+        return host.rpc()
                 .call(target.address(), RaftProtocol.PROBE, request, PROBE_TIMEOUT)
                 .exceptionally(failure -> RaftProtocol.ProbeReply.createWithoutLog(0));
     }
@@ -57,7 +55,7 @@ final class RecoveryProbe {
                 group.getSoleVoterGuard().getEvidence(local.voters().size());
         List<CompletableFuture<RaftProtocol.ProbeReply>> calls = targets.stream()
                 .filter(target -> !target.id().equals(local.id()))
-                .map(target -> probeMember(group, target, requestNoOp))
+                .map(target -> probeMember(host, groupId, target, requestNoOp))
                 .toList();
         Map<NodeId, MemberReport> reports = new TreeMap<>();
         long observedIndex = host.getSeenIndex(groupId);

@@ -50,12 +50,17 @@ final class MemberPlanner {
         return eligibleNodes.size() > groupSize;
     }
 
-    /** Brings a group to its size. A member that must move stays until a replacement exists, or none can. */
+    /**
+     * Brings a group to its size, with draining nodes if there are no others. A member that must move stays until a replacement
+     * exists, or none can.
+     */
     Plan repairGroup(GroupPlacement group) {
         List<NodeRecord> voters = listVoterNodes(group);
         while (voters.stream().filter(this::canStay).count() < groupSize) {
-            Optional<NodeRecord> added =
-                    chooseNode(voters, node -> health.apply(node.id()).isReachable());
+            Optional<NodeRecord> added = chooseNode(voters, node -> node.acceptsPlacement() && isReachable(node));
+            if (added.isEmpty() && voters.size() < groupSize) {
+                added = chooseNode(voters, node -> !node.failed() && isReachable(node));
+            }
             if (added.isEmpty()) {
                 break;
             }
@@ -78,7 +83,7 @@ final class MemberPlanner {
         for (NodeRecord removed : voters) {
             List<NodeRecord> remaining = new ArrayList<>(voters);
             remaining.remove(removed);
-            NodeRecord added = chooseNode(remaining, node -> !node.equals(removed) && isStable(node))
+            NodeRecord added = chooseNode(remaining, node -> node.acceptsPlacement() && !node.equals(removed) && isStable(node))
                     .orElse(removed);
             long zoneGain = countZonePeers(removed, remaining) - countZonePeers(added, remaining);
             if (zoneGain > 0
@@ -94,7 +99,7 @@ final class MemberPlanner {
 
     private Optional<NodeRecord> chooseNode(List<NodeRecord> voters, Predicate<NodeRecord> isAvailable) {
         return eligibleNodes.stream()
-                .filter(node -> node.acceptsPlacement() && !voters.contains(node) && isAvailable.test(node))
+                .filter(node -> !voters.contains(node) && isAvailable.test(node))
                 .min(Comparator.comparing((NodeRecord node) -> countZonePeers(node, voters))
                         .thenComparing(node -> groupCounts.count(node.id())));
     }
@@ -122,6 +127,10 @@ final class MemberPlanner {
 
     private boolean canStay(NodeRecord node) {
         return eligibleNodes.contains(node) && !node.failed();
+    }
+
+    private boolean isReachable(NodeRecord node) {
+        return health.apply(node.id()).isReachable();
     }
 
     private boolean isStable(NodeRecord node) {

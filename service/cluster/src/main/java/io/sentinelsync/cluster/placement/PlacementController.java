@@ -33,6 +33,7 @@ public final class PlacementController implements AutoCloseable {
     private final EventLog events;
     private final Function<NodeId, NodeHealth> health;
     private final GroupReconciler reconciler;
+    private final MajorityLossDetector lossDetector;
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
             1, DaemonThreads.createFactory("placement"), new ThreadPoolExecutor.DiscardPolicy());
     private final Metadata.Subscription subscription;
@@ -48,6 +49,7 @@ public final class PlacementController implements AutoCloseable {
         this.events = events;
         this.health = health;
         reconciler = new GroupReconciler(cluster, raftHost, events, health, settleTime);
+        lossDetector = new MajorityLossDetector(cluster, raftHost, events);
         subscription = cluster.metadata().subscribe(metadata -> executor.execute(this::runStep));
         PeriodicTasks.scheduleTask(executor, this::runStep, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -63,6 +65,7 @@ public final class PlacementController implements AutoCloseable {
             MetadataView metadata = cluster.metadata().getView();
             reconciler.reconcileGroups(metadata);
             if (cluster.metadata().isCoordinator() && runningUpdate.isDone()) {
+                lossDetector.checkStreams(metadata);
                 var preview = new MetadataChanges();
                 PlacementPlanner.planStep(metadata, health, preview);
                 if (!preview.isEmpty()) {

@@ -144,7 +144,7 @@ final class PlacementPlanner {
 
     /** Updates {@code placements} in place. */
     private void planStreamGroups(List<StreamPlacement> placements, MemberPlanner planner) {
-        placements.replaceAll(placement -> detectLostQuorum(placement).withMembers(planner.repairGroup(placement)));
+        placements.replaceAll(placement -> placement.withMembers(planner.repairGroup(placement)));
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
             if (metadata.get(StreamPlacement.TABLE.getKey(stream.id())).isEmpty()) {
                 List<Member> founders = planner.repairGroup(new MemberPlanner.Plan(List.of(), List.of()))
@@ -166,25 +166,6 @@ final class PlacementPlanner {
                 }
             }
         }
-    }
-
-    /** Treats a group as lost once the operator has removed so many unreachable members that it has no majority. */
-    private StreamPlacement detectLostQuorum(StreamPlacement placement) {
-        long removedCount = nodes.values().stream()
-                .filter(node ->
-                        placement.hasMember(node.id()) && node.lifecycle() == NodeLifecycle.REMOVING && node.failed())
-                .count();
-        if (placement.logLost()
-                || 2 * removedCount
-                        < Math.min(REPLICATOR_GROUP_SIZE, placement.members().size())) {
-            return placement;
-        }
-        events.add(new Event(
-                ClusterError.STREAM_LOG_LOST,
-                placement.streamId(),
-                "%d members of the stream's log failed and were removed, so the stream must be rebuilt."
-                        .formatted(removedCount)));
-        return placement.withLogLost();
     }
 
     private void planLeaders(List<StreamPlacement> placements, List<NodeId> readers) {

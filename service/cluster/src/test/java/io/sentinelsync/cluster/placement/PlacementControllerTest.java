@@ -1,5 +1,7 @@
 package io.sentinelsync.cluster.placement;
 
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class PlacementControllerTest {
     private static final List<StreamId> STREAM_IDS = List.of(new StreamId(1), new StreamId(2), new StreamId(3));
+    private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(2);
     private static final Bytes ENTRY = Bytes.fromUtf8("entry");
 
     private final Map<ReplicatedLog, ListStateMachine> states = new ConcurrentHashMap<>();
@@ -80,7 +83,7 @@ class PlacementControllerTest {
 
     @Test
     void replacesDeadNodeAfterTimeout() {
-        try (var cluster = TestCluster.start(directory, 3, Duration.ofSeconds(2))) {
+        try (var cluster = TestCluster.start(directory, 3, REPLACEMENT_TIMEOUT)) {
             createStreams(cluster);
             awaitMembers(cluster, 0, 1, 2);
             cluster.stopNodes(0);
@@ -111,6 +114,102 @@ class PlacementControllerTest {
                             .map(StreamPlacement::logLost)
                             .containsExactly(true, false, false));
         }
+    }
+
+    @Test
+    void marksLogLostOnlyWhenFailedMajorityIsRemoved() {
+        try (var cluster = TestCluster.start(directory, 3, REPLACEMENT_TIMEOUT)) {
+            createStreams(cluster);
+            awaitMembers(cluster, 0, 1, 2);
+            addStorageNodes(cluster, 2);
+            cluster.stopNodes(1, 2);
+
+            removeFailedNode(cluster, 1);
+            assertNoLogLost(cluster);
+            removeFailedNode(cluster, 2);
+
+            awaitLogsLost(cluster);
+        }
+    }
+
+    @Test
+    void marksLogLostWhenOneOfTwoVotersIsRemovedDespiteJoiningMembers() {
+        try (var cluster = TestCluster.start(directory, 2, REPLACEMENT_TIMEOUT)) {
+            createStreams(cluster);
+            awaitMembers(cluster, 0, 1);
+            addStorageNodes(cluster, 1);
+            cluster.stopNodes(1);
+            followPlacements(cluster, cluster.addNode());
+
+            removeFailedNode(cluster, 1);
+
+            awaitLogsLost(cluster);
+        }
+    }
+
+    @Test
+    void keepsLogWhenOneVoterAndOneJoiningMemberAreRemoved() {
+        try (var cluster = TestCluster.start(directory, 3, REPLACEMENT_TIMEOUT)) {
+            createStreams(cluster);
+            awaitMembers(cluster, 0, 1, 2);
+            cluster.stopNodes(2);
+            // It opens no stream's log, so it never becomes a voter.
+            int joiner = cluster.addNode();
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> listPlacements(cluster).stream()
+                            .allMatch(placement -> placement.hasMember(new NodeId("n" + joiner))));
+            awaitMetadataVoters(cluster, 4);
+            addStorageNodes(cluster, 1);
+            cluster.stopNodes(joiner);
+
+            removeFailedNode(cluster, 2);
+            removeFailedNode(cluster, joiner);
+
+            awaitMembers(cluster, 0, 1);
+            assertNoLogLost(cluster);
+        }
+    }
+
+    /** Adds metadata voters, so that the metadata keeps its majority when a stream loses it. */
+    private static void addStorageNodes(TestCluster cluster, int count) {
+        for (int addedCount = 0; addedCount < count; addedCount++) {
+            awaitMetadataVoters(cluster, cluster.addNode("storage", Set.of(Role.STORAGE)) + 1);
+        }
+    }
+
+    private static void awaitMetadataVoters(TestCluster cluster, int voterCount) {
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> cluster.listNodes().stream()
+                        .allMatch(node -> node.getRaftHost()
+                                .findLog(MetadataPlacement.GROUP_ID)
+                                .filter(log -> log.getMembers().size() == voterCount)
+                                .isPresent()));
+    }
+
+    private static void removeFailedNode(TestCluster cluster, int index) {
+        Metadata metadata = cluster.getNode(0).getClient().metadata();
+        var nodeId = new NodeId("n" + index);
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> metadata.getView()
+                        .get(NodeRecord.TABLE.getKey(nodeId))
+                        .orElseThrow()
+                        .failed());
+        Membership.setLifecycle(metadata, nodeId, NodeLifecycle.REMOVING).join();
+    }
+
+    private static void assertNoLogLost(TestCluster cluster) {
+        await().during(Duration.ofSeconds(2))
+                .atMost(TestCluster.TIMEOUT)
+                .until(() -> listPlacements(cluster).stream().noneMatch(StreamPlacement::logLost));
+    }
+
+    private static void awaitLogsLost(TestCluster cluster) {
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> listPlacements(cluster).stream().allMatch(StreamPlacement::logLost));
+    }
+
+    private static List<StreamPlacement> listPlacements(TestCluster cluster) {
+        return cluster.getNode(0).getClient().metadata().getView().list(StreamPlacement.TABLE);
     }
 
     /** Creates the streams and commits {@link #ENTRY} to each. */

@@ -178,14 +178,16 @@ class PlacementPlannerTest {
     }
 
     @Test
-    void marksLogLostOnlyWhenFailedMajorityIsRemoved() {
-        createCluster(3);
-        health.put(new NodeId("n1"), NodeHealth.TIMED_OUT);
-        setHealth(NodeHealth.TIMED_OUT);
-        editNode(FIRST_NODE, node -> node.withLifecycle(NodeLifecycle.REMOVING));
-        assertThat(listPlacements()).noneMatch(StreamPlacement::logLost);
-        editNode(new NodeId("n1"), node -> node.withLifecycle(NodeLifecycle.REMOVING));
-        assertThat(listPlacements()).allMatch(StreamPlacement::logLost);
+    void foundsStreamOnDrainingNodeOnlyIfGroupWouldBeTooSmall() {
+        createCluster(4, 0);
+        editNode(FIRST_NODE, node -> node.withLifecycle(NodeLifecycle.DRAINING));
+        addStream(1);
+        editNode(new NodeId("n1"), node -> node.withLifecycle(NodeLifecycle.DRAINING));
+        addStream(2);
+
+        assertThat(listPlacements().get(0).hasMember(FIRST_NODE)).isFalse();
+        assertThat(listPlacements().get(1).members()).hasSize(3);
+        assertThat(listPlacements().get(1).preferredLeader().value()).isIn("n2", "n3");
     }
 
     @Test
@@ -212,6 +214,12 @@ class PlacementPlannerTest {
                     .forEach(id ->
                             changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "rules", 1, "", false)));
         });
+        runUntilSettled();
+    }
+
+    private void addStream(long value) {
+        var id = new StreamId(value);
+        applyUpdate(changes -> changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "rules", 1, "", false)));
         runUntilSettled();
     }
 
