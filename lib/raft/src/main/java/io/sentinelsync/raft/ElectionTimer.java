@@ -110,8 +110,12 @@ final class ElectionTimer {
      * other member wins, because it may have the only complete log, or all members may decline.
      */
     boolean isDeclining() {
-        return silentTicks.get() < DECLINING_TICKS
-                && !member.getGroup().getStateMachine().canLead();
+        return !isElectionOverdue() && !member.getGroup().getStateMachine().canLead();
+    }
+
+    /** Returns whether several elections could have ended since the last message of a leader. */
+    boolean isElectionOverdue() {
+        return silentTicks.get() >= DECLINING_TICKS;
     }
 
     /** Counts ticks instead of time, so that a pause of this process is not taken for the leader's silence. */

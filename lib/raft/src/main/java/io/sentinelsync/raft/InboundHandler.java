@@ -1,5 +1,7 @@
 package io.sentinelsync.raft;
 
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.core.ServiceException;
@@ -153,13 +155,15 @@ final class InboundHandler {
         }
         // Ratis would ignore the vote of an empty member, which the minimum electable entry makes safe, and would close
         // a removed one.
-        RequestVoteReplyProto reply = division.getRaftServer().requestVote(request).toBuilder()
-                .clearLastEntry()
-                .clearShouldShutdown()
-                .build();
         RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        ElectionTimer timer = member.getElectionTimer();
+        RequestVoteReplyProto reply = request.getPreVote() && division.getInfo().isFollower() && timer.isElectionOverdue()
+                ? decidePreVote(request.getServerRequest(), candidate, candidateEntry)
+                : division.getRaftServer().requestVote(request).toBuilder()
+                        .clearLastEntry()
+                        .clearShouldShutdown()
+                        .build();
         if (request.getPreVote()) {
-            ElectionTimer timer = member.getElectionTimer();
             boolean isGranted =
                     (reply.getServerReply().getSuccess() || timer.overridesRefusal(candidate, candidateEntry))
                             && timer.admitPreVote(candidate);
@@ -198,6 +202,25 @@ final class InboundHandler {
                         .setLeaderTerm(division.getInfo().getCurrentTerm())
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build());
+    }
+
+    /**
+     * Applies Ratis's rule for a follower without a leader. Ratis itself restarts its election timeout at each granted pre-vote,
+     * so a candidate that cannot win, but has a shorter timeout, would keep this member from campaigning.
+     */
+    private RequestVoteReplyProto decidePreVote(
+            RaftRpcRequestProto route, RaftPeerId candidate, EntryId candidateEntry) {
+        boolean isVoter = division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(peer -> peer.getId().equals(candidate));
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(route.getRequestorId())
+                        .setReplyId(route.getReplyId())
+                        .setRaftGroupId(route.getRaftGroupId())
+                        .setCallId(route.getCallId())
+                        .setSuccess(isVoter && !candidateEntry.precedes(member.getLastEntry())))
+                .setTerm(division.getInfo().getCurrentTerm())
+                .build();
     }
 
     private boolean canLead() {

@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 /** Submits entries, no-op entries, membership changes and transfers to the local Ratis leader. Thread-safe. */
 final class LeaderOperations {
     private static final long TRANSFER_TIMEOUT_MILLIS = FailureTimeouts.scaleCount(600);
+
+    /** Leaves the followers their election timer and one timeout of Ratis's. */
+    private static final Duration HAND_OVER_CAMPAIGN_DELAY = FailureTimeouts.scaleMillis(2000);
 
     private final RatisMember member;
     private final RaftServer.Division division;
@@ -158,21 +162,39 @@ final class LeaderOperations {
         });
     }
 
-    /** Transfers leadership to the most advanced follower that can take it, if there is one. */
+    /** Transfers leadership to the most advanced follower that can take it, if there is one, or leaves it to an election. */
     CompletableFuture<Void> handOverLeadership() {
         return member.getAppenders().stream()
                 .filter(PipelinedAppender::canTakeOver)
                 .max(Comparator.comparing((PipelinedAppender appender) ->
                                 appender.getHealth().isStable())
                         .thenComparing(PipelinedAppender::getMatchIndex))
-                .map(appender -> transferLeadership(appender.getMember().id()))
+                .map(appender -> awaitsCommit()
+                        ? stepDown(HAND_OVER_CAMPAIGN_DELAY)
+                        : transferLeadership(appender.getMember().id()))
                 .orElseGet(() -> completedFuture(null));
+    }
+
+    /** Steps down, and sends no vote request for {@code campaignDelay}. */
+    CompletableFuture<Void> stepDown(Duration campaignDelay) {
+        member.deferCampaign(campaignDelay);
+        return stepDown();
     }
 
     CompletableFuture<Void> stepDown() {
         return runBlocking(
                 RaftError.LEADERSHIP_TRANSFER_FAILED,
                 () -> checkReply(division.getRaftServer().transferLeadership(createTransferRequest(null))));
+    }
+
+    /**
+     * Returns whether the leader's first entry or a configuration is pending. Ratis refuses a transfer meanwhile, and neither
+     * commits while the leader's own disk hangs.
+     */
+    private boolean awaitsCommit() {
+        return !division.getInfo().isLeaderReady()
+                || division.getRaftConf().getLogEntryIndex()
+                        > division.getRaftLog().getLastCommittedIndex();
     }
 
     private CompletableFuture<Long> appendNoOp() {

@@ -83,8 +83,7 @@ final class LogMaintenance {
                         responsiveCount,
                         voterCount);
                 // Its vote requests would reset the followers' election timers.
-                member.deferCampaign(Duration.ofSeconds(1));
-                Futures.ignoreResult(member.getLeaderOperations().stepDown());
+                Futures.ignoreResult(member.getLeaderOperations().stepDown(Duration.ofSeconds(1)));
             }
             case HAND_OVER -> {
                 LOG.warn(

@@ -58,7 +58,10 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Calls {@code onLeadershipLost} when the transfer starts, and {@code onLeaderReady} again if it then fails. */
     CompletableFuture<Void> transferLeadership(NodeId target);
 
-    /** Transfers leadership to the most suitable follower; does nothing if none can take it. */
+    /**
+     * Transfers leadership to the most suitable follower; does nothing if none can take it. A leader that is not ready, or
+     * has an uncommitted configuration, steps down instead.
+     */
     CompletableFuture<Void> handOverLeadership();
 
     /** Returns true on the leader if {@code follower} has been caught up, fast and able to lead for some seconds. */

@@ -1,0 +1,14 @@
+# A leader whose disk hung before its first commit never handed over
+
+**Found by** an independent model tester. A follower whose log syncs hung won an election. The stream confirmed nothing for as long as the disk hung,
+although two healthy members ran.
+
+**Cause.** The watchdog asked for a transfer, but a transfer needs a ready leader, and a leader is ready only after its own disk has synced its first
+entry. The failure was ignored, and the leader's heartbeats prevented another election. Ratis refuses a transfer in the same way while a
+configuration is uncommitted.
+
+**Fix.** In both states a hand-over steps down, provided that a follower can take over, and the member does not campaign for 2 s.
+
+**Test.** `ElectionTest.leaderThatIsNotReadyStepsDownAtHandOver`.
+
+**Cost.** Such a hand-over takes an election timeout instead of one round trip.
