@@ -1,5 +1,7 @@
 package io.sentinelsync.raft;
 
+import org.apache.ratis.server.RaftConfiguration;
+import java.util.stream.Stream;
 import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -49,6 +51,7 @@ final class LeaderOperations {
     private final AtomicInteger pendingCount = new AtomicInteger();
     private final AtomicBoolean transferring = new AtomicBoolean();
     private final CoalescedRead<Long> noOps = new CoalescedRead<>(this::appendNoOp);
+    private final CoalescedRead<Boolean> heartbeatRounds = new CoalescedRead<>(this::confirmTerm);
 
     /** Serial, because a deposed leader fails all its pending entries at once, which must not take a thread each. */
     private final InlineSerialExecutor failureExecutor;
@@ -103,6 +106,24 @@ final class LeaderOperations {
     /** Commits a record, because Ratis's own linearizable read can skip the quorum check on a deposed leader. */
     CompletableFuture<Long> commitNoOp() {
         return noOps.readValue();
+    }
+
+    CompletableFuture<Void> confirmLeadership() {
+        long term = division.getInfo().getCurrentTerm();
+        // A ready leader has applied an entry of its own term, so its commit index covers those of earlier leaders.
+        boolean isApplied = member.getAdapter().isLeading()
+                && division.getRaftLog().getLastCommittedIndex()
+                        <= member.getAdapter().getAppliedIndex();
+        if (!isApplied
+                || member.getAppenders().stream()
+                        .noneMatch(appender -> appender.getHealth().isDiskFull())) {
+            return commitNoOp().thenAccept(appliedIndex -> {});
+        }
+        return heartbeatRounds.readValue().thenAccept(isConfirmed -> {
+            if (!isConfirmed || division.getInfo().getCurrentTerm() != term) {
+                throw createNotLeaderError(null);
+            }
+        });
     }
 
     CompletableFuture<Void> setMembers(List<Member> target) {
@@ -195,6 +216,16 @@ final class LeaderOperations {
         return !division.getInfo().isLeaderReady()
                 || division.getRaftConf().getLogEntryIndex()
                         > division.getRaftLog().getLastCommittedIndex();
+    }
+
+    /** Requires a majority of both halves of a joint configuration. */
+    private CompletableFuture<Boolean> confirmTerm() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+                .filter(voters -> !voters.isEmpty())
+                .map(voters -> HeartbeatRound.confirmMajority(member, RatisPeers.toMembers(voters), appender -> true))
+                .reduce((first, second) -> first.thenCombine(second, Boolean::logicalAnd))
+                .orElseGet(() -> completedFuture(false));
     }
 
     private CompletableFuture<Long> appendNoOp() {

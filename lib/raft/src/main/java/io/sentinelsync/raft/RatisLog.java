@@ -44,6 +44,11 @@ final class RatisLog implements ReplicatedLog {
     }
 
     @Override
+    public CompletableFuture<Void> confirmLeadership() {
+        return callLeader(LeaderOperations::confirmLeadership);
+    }
+
+    @Override
     public CompletableFuture<Void> setMembers(List<Member> members) {
         return callLeader(leader -> leader.setMembers(members));
     }

@@ -27,6 +27,13 @@ public interface ReplicatedLog extends AutoCloseable {
     CompletableFuture<Long> commitNoOp();
 
     /**
+     * Completes once the state machine has applied, or has been told of, everything that was committed before the call. While
+     * a follower refuses entries for lack of disk space, it needs only a majority's answers to a heartbeat, so unlike {@link
+     * #commitNoOp} it proves nothing about the followers' logs. Leader only.
+     */
+    CompletableFuture<Void> confirmLeadership();
+
+    /**
      * Reads the committed entry at {@code index}, which can block on the disk. Returns null for Raft's own entries.
      *
      * @throws ServiceException LOG_PURGED if {@code index} is below {@link #getFirstIndex}

@@ -28,6 +28,7 @@ public final class ListStateMachine implements LogStateMachine {
     volatile boolean failsApply;
     volatile boolean isRebuildable;
     volatile boolean canLead = true;
+    volatile boolean hasDiskSpace = true;
     final List<Long> announcedHashes = Collections.synchronizedList(new ArrayList<>());
     volatile BiConsumer<Long, Bytes> commitListener = (entryIndex, entry) -> {};
     volatile Runnable beforeApply = () -> {};
@@ -110,6 +111,11 @@ public final class ListStateMachine implements LogStateMachine {
     @Override
     public boolean canLead() {
         return canLead;
+    }
+
+    @Override
+    public boolean hasDiskSpace() {
+        return hasDiskSpace;
     }
 
     @Override

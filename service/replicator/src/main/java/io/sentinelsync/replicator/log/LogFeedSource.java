@@ -85,12 +85,12 @@ public final class LogFeedSource implements FeedSource {
 
     @Override
     public CompletableFuture<StreamHead> readLatestHead() {
-        return commitNoOp().thenApply(this::getVerifiedHead);
+        return confirmLeadership().thenApply(this::getVerifiedHead);
     }
 
-    private CompletableFuture<ReplicatedLog> commitNoOp() {
+    private CompletableFuture<ReplicatedLog> confirmLeadership() {
         return openLog.get()
-                .map(log -> log.commitNoOp().thenApply(unused -> log))
+                .map(log -> log.confirmLeadership().thenApply(unused -> log))
                 .orElseGet(() -> CompletableFuture.failedFuture(createUnavailableError()));
     }
 
