@@ -77,6 +77,11 @@ public interface LogStateMachine {
         return false;
     }
 
+    /** Returns the lowest index from which a reader of the log would resume after a crash. It comes at any time and must not block. */
+    default long getLowestReaderIndex() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns how much log the disk can keep for other members that are behind. */
     default long getLogShareBytes() {
         return Long.MAX_VALUE;

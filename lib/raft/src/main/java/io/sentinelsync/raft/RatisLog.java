@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -64,13 +65,22 @@ final class RatisLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean canFollowerTakeOver(NodeId follower) {
+        return findAppender(follower).filter(PipelinedAppender::canTakeOver).isPresent();
+    }
+
+    @Override
     public boolean isFollowerStable(NodeId follower) {
-        RatisMember member = lifecycle.getMember();
-        return member != null
-                && member.getAppenders().stream()
-                        .anyMatch(appender -> appender.getMember().id().equals(follower)
-                                && appender.canTakeOver()
-                                && appender.getHealth().isStable());
+        return findAppender(follower)
+                .filter(appender ->
+                        appender.canTakeOver() && appender.getHealth().isStable())
+                .isPresent();
+    }
+
+    @Override
+    public boolean hasEntriesForAllReaders() {
+        return group.getStateMachine().getLowestReaderIndex()
+                >= group.getDirectory().getManifest().snapshotStateIndex();
     }
 
     @Override
@@ -204,6 +214,13 @@ final class RatisLog implements ReplicatedLog {
                     group.getEvidence().getGaps(),
                     group.getSoleVoterGuard().getEvidence(report.voters().size()));
         }));
+    }
+
+    private Optional<PipelinedAppender> findAppender(NodeId follower) {
+        return Stream.ofNullable(lifecycle.getMember())
+                .flatMap(member -> member.getAppenders().stream())
+                .filter(appender -> appender.getMember().id().equals(follower))
+                .findAny();
     }
 
     private <R> CompletableFuture<R> callLeader(Function<LeaderOperations, CompletableFuture<R>> operation) {

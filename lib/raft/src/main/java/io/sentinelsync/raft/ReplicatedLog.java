@@ -71,6 +71,9 @@ public interface ReplicatedLog extends AutoCloseable {
      */
     CompletableFuture<Void> handOverLeadership();
 
+    /** Returns true on the leader if {@code follower} is caught up and able to lead now. */
+    boolean canFollowerTakeOver(NodeId follower);
+
     /** Returns true on the leader if {@code follower} has been caught up, fast and able to lead for some seconds. */
     boolean isFollowerStable(NodeId follower);
 
@@ -79,6 +82,12 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /** Returns whether this member has synced every entry that the group had when the member started. */
     boolean isCaughtUp();
+
+    /**
+     * Returns false while a reader of the log is behind the Raft snapshot from which this member started, so that only other
+     * members have its entries. See {@link LogStateMachine#getLowestReaderIndex}.
+     */
+    boolean hasEntriesForAllReaders();
 
     /** Returns the size of the log's files, as of the last few seconds. */
     long getLogBytes();

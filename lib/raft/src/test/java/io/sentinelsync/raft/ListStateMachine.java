@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import java.util.function.LongSupplier;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +28,8 @@ public final class ListStateMachine implements LogStateMachine {
     volatile long purgeHold = Long.MAX_VALUE;
     volatile boolean failsApply;
     volatile boolean isRebuildable;
-    volatile boolean canLead = true;
+    public volatile boolean canLead = true;
+    public volatile LongSupplier lowestReaderIndex = () -> Long.MAX_VALUE;
     volatile boolean hasDiskSpace = true;
     final List<Long> announcedHashes = Collections.synchronizedList(new ArrayList<>());
     volatile BiConsumer<Long, Bytes> commitListener = (entryIndex, entry) -> {};
@@ -116,6 +118,11 @@ public final class ListStateMachine implements LogStateMachine {
     @Override
     public boolean hasDiskSpace() {
         return hasDiskSpace;
+    }
+
+    @Override
+    public long getLowestReaderIndex() {
+        return lowestReaderIndex.getAsLong();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.sentinelsync.cluster.placement;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
@@ -120,20 +121,21 @@ final class GroupReconciler {
             return Optional.empty();
         }
         List<Member> voters = log.getMembers();
-        List<Member> target = placement.listTargetVoters();
+        List<Member> target = listAttainableVoters(placement, voters);
         boolean isLeaving = !settled.hasMember(cluster.nodeId());
         if (isLeaving || !acceptsPlacement(cluster.nodeId())) {
             Optional<NodeId> successor = target.stream()
                     .map(Member::id)
-                    .filter(id -> log.isFollowerStable(id) && (isLeaving || acceptsPlacement(id)))
-                    .max(Comparator.comparing(id -> placement instanceof StreamPlacement stream
-                            && stream.preferredLeader().equals(id)));
+                    .filter(id -> log.canFollowerTakeOver(id) && (isLeaving || acceptsPlacement(id)))
+                    .max(Comparator.comparing(log::isFollowerStable)
+                            .thenComparing(id -> placement instanceof StreamPlacement stream
+                                    && stream.preferredLeader().equals(id)));
             if (successor.isPresent()) {
                 return Optional.of(log.transferLeadership(successor.get()));
             }
         }
-        if (isLeaving) {
-            // A leader cannot remove itself, so it adds the new voters, and one of them removes it.
+        if (isLeaving || needsLeavingLogs(log, placement)) {
+            // Only the additions proceed. A leader cannot remove itself; one of the new voters does so.
             List<Member> enlarged =
                     Stream.concat(voters.stream(), target.stream()).distinct().toList();
             return voters.containsAll(target)
@@ -153,6 +155,23 @@ final class GroupReconciler {
                         .thenCompose(index -> replaceRecord(key, placement, settled))));
     }
 
+    /**
+     * Omits the failed nodes that have not become voters, whose addition would block every removal. They stay in the target of
+     * an optional move, which the planner then revises, so that the move does not cost a voter.
+     */
+    private List<Member> listAttainableVoters(GroupPlacement placement, List<Member> voters) {
+        boolean isOptionalMove = placement.leavingMembers().stream().anyMatch(this::acceptsPlacement);
+        return placement.listTargetVoters().stream()
+                .filter(member -> isOptionalMove || voters.contains(member) || !hasRecord(member.id(), NodeRecord::failed))
+                .toList();
+    }
+
+    /** Returns whether a leaving member may have the only copy of entries that storage would read again after a crash. */
+    private boolean needsLeavingLogs(ReplicatedLog log, GroupPlacement placement) {
+        return placement.leavingMembers().stream().anyMatch(id -> health.apply(id).isReachable())
+                && !log.hasEntriesForAllReaders();
+    }
+
     private <P, R> CompletableFuture<R> runIfCurrent(
             MetadataKey<P> key, P placement, Supplier<CompletableFuture<R>> step) {
         return cluster.metadata()
@@ -170,10 +189,14 @@ final class GroupReconciler {
     }
 
     private boolean acceptsPlacement(NodeId nodeId) {
+        return hasRecord(nodeId, NodeRecord::acceptsPlacement);
+    }
+
+    private boolean hasRecord(NodeId nodeId, Predicate<NodeRecord> condition) {
         return cluster.metadata()
                 .getView()
                 .get(NodeRecord.TABLE.getKey(nodeId))
-                .filter(NodeRecord::acceptsPlacement)
+                .filter(condition)
                 .isPresent();
     }
 }

@@ -1,5 +1,7 @@
 package io.sentinelsync.cluster.placement;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,6 +46,7 @@ class PlacementControllerTest {
     private static final Bytes ENTRY = Bytes.fromUtf8("entry");
 
     private final Map<ReplicatedLog, ListStateMachine> states = new ConcurrentHashMap<>();
+    private final AtomicLong lowestReaderIndex = new AtomicLong(Long.MAX_VALUE);
 
     @TempDir
     Path directory;
@@ -170,6 +173,80 @@ class PlacementControllerTest {
         }
     }
 
+    @Test
+    void drainedLeaderHandsOverToFollowersThatAreNeverStable() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            createStreams(cluster);
+            awaitMembers(cluster, 0, 1, 2);
+            ClusterNode drained = await().atMost(TestCluster.TIMEOUT)
+                    .until(
+                            () -> cluster.listNodes().stream()
+                                    .filter(node -> listLogs(node).anyMatch(ReplicatedLog::isLeader))
+                                    .findAny(),
+                            Optional::isPresent)
+                    .orElseThrow();
+            states.values().forEach(state -> state.canLead = false);
+
+            Membership.setLifecycle(drained.getClient().metadata(), drained.getClient().nodeId(), NodeLifecycle.DRAINING)
+                    .join();
+
+            // The followers can lead during every other interval.
+            await().atMost(TestCluster.TIMEOUT)
+                    .pollInterval(Duration.ofSeconds(1))
+                    .until(() -> {
+                        states.values().forEach(state -> state.canLead = !state.canLead);
+                        return listLogs(drained).noneMatch(ReplicatedLog::isLeader);
+                    });
+        }
+    }
+
+    @Test
+    void removesVoterAlthoughFailedNodeNeverBecameOne() {
+        try (var cluster = TestCluster.start(directory, 2, REPLACEMENT_TIMEOUT)) {
+            createStreams(cluster);
+            awaitMembers(cluster, 0, 1);
+            // It opens no stream's log, so it never becomes a voter.
+            int joiner = cluster.addNode();
+            addStorageNodes(cluster, 1);
+            cluster.stopNodes(joiner);
+
+            Membership.setLifecycle(cluster.getNode(0).getClient().metadata(), new NodeId("n1"), NodeLifecycle.REMOVING)
+                    .join();
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> listPlacements(cluster).stream()
+                            .noneMatch(placement -> placement.hasMember(new NodeId("n1"))));
+        }
+    }
+
+    @Test
+    void keepsLeavingMemberUntilReadersHavePassedRaftSnapshotOfSuccessor() {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            createStreams(cluster);
+            ReplicatedLog founderLog = cluster.getNode(0).getRaftHost().findLog(1).orElseThrow();
+            // Fills the first segment, so that the successor needs a Raft snapshot.
+            founderLog.append(Bytes.wrap(new byte[10 << 20])).join();
+            long lastIndex = Long.parseLong(founderLog.append(ENTRY).join().toUtf8());
+            await().atMost(TestCluster.TIMEOUT).until(() -> founderLog.getFirstIndex() > 1);
+            lowestReaderIndex.set(lastIndex - 1);
+            followPlacements(cluster, cluster.addNode());
+            var founderId = new NodeId("n0");
+
+            Membership.setLifecycle(cluster.getNode(1).getClient().metadata(), founderId, NodeLifecycle.REMOVING)
+                    .join();
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> listLogs(cluster.getNode(1)).filter(ReplicatedLog::isLeader).count() == 3);
+            await().during(Duration.ofSeconds(2))
+                    .atMost(TestCluster.TIMEOUT)
+                    .untilAsserted(() -> assertThat(listPlacements(cluster))
+                            .map(placement -> placement.hasMember(founderId))
+                            .containsExactly(true, false, false));
+            lowestReaderIndex.set(lastIndex);
+            awaitMembers(cluster, 1);
+        }
+    }
+
     /** Adds metadata voters, so that the metadata keeps its majority when a stream loses it. */
     private static void addStorageNodes(TestCluster cluster, int count) {
         for (int addedCount = 0; addedCount < count; addedCount++) {
@@ -246,6 +323,7 @@ class PlacementControllerTest {
                     try {
                         var state = new ListStateMachine(
                                 cluster.getDataDirectory(index).resolve("state-" + groupId));
+                        state.lowestReaderIndex = lowestReaderIndex::get;
                         states.put(
                                 placement.openLog(
                                         node.getRaftHost(), node.getClient().nodeId(), state),

@@ -150,6 +150,15 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
         return owner.hasDiskSpace();
     }
 
+    /** Omits failed storage nodes, which may never flush again. */
+    @Override
+    public long getLowestReaderIndex() {
+        List<LogRetention.LogReader> readers = owner.listLogReaders().stream()
+                .filter(reader -> !reader.isFailed())
+                .toList();
+        return readers.isEmpty() ? Long.MAX_VALUE : retention.selectPurgeIndex(readers, getLogShareBytes());
+    }
+
     @Override
     public long getLogShareBytes() {
         return owner.getLogShareBytes();
