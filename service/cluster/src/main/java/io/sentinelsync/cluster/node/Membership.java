@@ -1,5 +1,6 @@
 package io.sentinelsync.cluster.node;
 
+import io.sentinelsync.cluster.metadata.StreamPlacement;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.ClusterSettings;
@@ -83,6 +84,9 @@ public final class Membership {
                                 settings.nodeId(), address, existing.id(), existing.address()));
             }
             if (isSameId) {
+                if (existing.hasRole(Role.REPLICATOR) && !settings.roles().contains(Role.REPLICATOR)) {
+                    checkStreamsKeepMajority(metadataView, existing.id());
+                }
                 record = existing.lifecycle() == NodeLifecycle.REMOVING
                         ? existing.withSupportedFeatureLevel(FeatureLevel.LATEST)
                         : record.withLifecycle(existing.lifecycle()).withFailed(existing.failed());
@@ -93,6 +97,24 @@ public final class Membership {
         }
         changes.put(NodeRecord.TABLE.getKey(record.id()), record);
         changes.remove(NodeTombstone.TABLE.getKey(record.id()));
+    }
+
+    /**
+     * Fails if a stream could need the vote of {@code nodeId}, which opens no stream's log without the replicator role. Only the other
+     * members could remove it, and during a move it is unknown which of them are voters.
+     */
+    private static void checkStreamsKeepMajority(MetadataView metadataView, NodeId nodeId) {
+        for (StreamPlacement placement : metadataView.list(StreamPlacement.TABLE)) {
+            boolean isDispensable = placement.members().size() > 2
+                    && placement.leavingMembers().isEmpty();
+            if (placement.hasMember(nodeId) && !placement.logLost() && !isDispensable) {
+                throw new ServiceException(ClusterError.NODE_REMOVAL_REFUSED, """
+                        nodeId=%s cannot start without role=replicator, because streamId=%s with members=%s may need its vote. \
+                        Remedy: start it with that role. Then wait until the stream has three members that stay, or run \
+                        "sentinel-sync node remove" for this node and start it with the new roles after the removal.\
+                        """.formatted(nodeId, placement.streamId(), Lists.transform(placement.members(), Member::id)));
+            }
+        }
     }
 
     private static long computeNextRestartSequence(MetadataView metadataView) {

@@ -1,5 +1,14 @@
 package io.sentinelsync.cluster.node;
 
+import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.Role;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import java.util.EnumSet;
+import java.util.Set;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.cluster.ClusterSettings;
@@ -45,11 +54,45 @@ class MembershipTest {
                 .containsOnly(0L);
     }
 
+    @Test
+    void refusesStartWithoutReplicatorRoleOnlyIfStreamNeedsVote() {
+        IntStream.of(0, 1, 2).forEach(this::registerNode);
+        placeStream(founders);
+        registerNode(2, Set.of(Role.STORAGE));
+        placeStream(founders.subList(0, 2));
+
+        assertThatThrownBy(() -> registerNode(1, Set.of(Role.STORAGE)))
+                .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
+
+        registerNode(1, Set.of(Role.REPLICATOR));
+        assertThat(metadata.list(NodeRecord.TABLE))
+                .map(node -> node.hasRole(Role.REPLICATOR))
+                .containsExactly(true, true, false);
+    }
+
+    private void placeStream(List<Member> members) {
+        var streamId = new StreamId(1);
+        var changes = new MetadataChanges();
+        changes.put(StreamPlacement.TABLE.getKey(streamId), StreamPlacement.createFounding(streamId, members));
+        metadata = metadata.applyChanges(metadata.getVersion() + 1, changes);
+    }
+
     private void registerNode(int index) {
+        registerNode(index, EnumSet.allOf(Role.class));
+    }
+
+    private void registerNode(int index, Set<Role> roles) {
         Member member = founders.get(index);
         var changes = new MetadataChanges();
         Membership.registerNode(
-                ClusterSettings.createDefault(member.id(), Path.of("unused"), founders),
+                new ClusterSettings(
+                        member.id(),
+                        Path.of("unused"),
+                        ClusterSettings.DEFAULT_ZONE,
+                        roles,
+                        founders,
+                        ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT,
+                        Duration.ofSeconds(1)),
                 member.address(),
                 metadata,
                 changes);
