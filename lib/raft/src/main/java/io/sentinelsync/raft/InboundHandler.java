@@ -1,7 +1,5 @@
 package io.sentinelsync.raft;
 
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.core.ServiceException;
@@ -12,6 +10,8 @@ import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -157,12 +157,13 @@ final class InboundHandler {
         // a removed one.
         RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         ElectionTimer timer = member.getElectionTimer();
-        RequestVoteReplyProto reply = request.getPreVote() && division.getInfo().isFollower() && timer.isElectionOverdue()
-                ? decidePreVote(request.getServerRequest(), candidate, candidateEntry)
-                : division.getRaftServer().requestVote(request).toBuilder()
-                        .clearLastEntry()
-                        .clearShouldShutdown()
-                        .build();
+        RequestVoteReplyProto reply =
+                request.getPreVote() && division.getInfo().isFollower() && timer.isElectionOverdue()
+                        ? decidePreVote(request.getServerRequest(), candidate, candidateEntry)
+                        : division.getRaftServer().requestVote(request).toBuilder()
+                                .clearLastEntry()
+                                .clearShouldShutdown()
+                                .build();
         if (request.getPreVote()) {
             boolean isGranted =
                     (reply.getServerReply().getSuccess() || timer.overridesRefusal(candidate, candidateEntry))

@@ -1,8 +1,5 @@
 package io.sentinelsync.raft;
 
-import org.apache.ratis.server.RaftConfiguration;
-import java.util.stream.Stream;
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +10,7 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -31,6 +30,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedRunnable;
@@ -293,8 +293,9 @@ final class LeaderOperations {
             return;
         }
         // Ratis would wait for a silent member until its staging timeout, and refuse leadership transfers meanwhile.
-        RaftProtocol.ProbeReply reply =
-                RecoveryProbe.probeMember(member.getHost(), member.getGroup().getGroupId(), added, false).join();
+        RaftProtocol.ProbeReply reply = RecoveryProbe.probeMember(
+                        member.getHost(), member.getGroup().getGroupId(), added, false)
+                .join();
         if (reply.report() == null) {
             throw new IOException("it is unreachable or has not opened the log");
         }

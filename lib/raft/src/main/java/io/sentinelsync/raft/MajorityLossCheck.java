@@ -17,13 +17,14 @@ final class MajorityLossCheck {
         List<CompletableFuture<RaftProtocol.ProbeReply>> calls = remainingMembers.stream()
                 .map(member -> RecoveryProbe.probeMember(host, groupId, member, true))
                 .toList();
-        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).thenApply(unused -> {
-            List<MemberReport> reports = calls.stream()
-                    .flatMap(call -> Stream.ofNullable(call.join().report()))
-                    .toList();
-            // A silent member can have a later configuration than the others.
-            return reports.size() == calls.size() && isMajorityLost(reports);
-        });
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> {
+                    List<MemberReport> reports = calls.stream()
+                            .flatMap(call -> Stream.ofNullable(call.join().report()))
+                            .toList();
+                    // A silent member can have a later configuration than the others.
+                    return reports.size() == calls.size() && isMajorityLost(reports);
+                });
     }
 
     /** The configuration of the best log decides, because its member refuses to vote for any other log. */
@@ -34,8 +35,9 @@ final class MajorityLossCheck {
                 .map(MemberReport::voters)
                 .orElse(List.of());
         Set<NodeId> voterIds = voters.stream().map(Member::id).collect(Collectors.toSet());
-        long remainingCount =
-                reports.stream().filter(report -> voterIds.contains(report.id())).count();
+        long remainingCount = reports.stream()
+                .filter(report -> voterIds.contains(report.id()))
+                .count();
         return 2 * remainingCount <= voters.size() && reports.stream().noneMatch(MemberReport::noOpCommitted);
     }
 }

@@ -35,7 +35,8 @@ class ElectionTest {
                 group.callLeader(log -> log.append(Bytes.fromUtf8("entry")));
                 await().atMost(TestGroup.TIMEOUT).until(() -> {
                     group.findLeader()
-                            .ifPresent(leader -> group.getNode(leader).log().transferLeadership(new NodeId("n" + blocked)));
+                            .ifPresent(leader ->
+                                    group.getNode(leader).log().transferLeadership(new NodeId("n" + blocked)));
                     return blockedLog.getRunningMember().getDivision().getInfo().isLeader();
                 });
                 assertThat(blockedLog.isLeader()).isFalse();
@@ -76,14 +77,20 @@ class ElectionTest {
         RaftGroupMemberId voterId = member.getDivision().getMemberId();
         RaftProtocol.Header outgoing = member.createHeader(candidate);
         var header = new RaftProtocol.Header(
-                outgoing.groupId(), outgoing.historyId(), candidate, outgoing.sender().id());
+                outgoing.groupId(),
+                outgoing.historyId(),
+                candidate,
+                outgoing.sender().id());
         RequestVoteRequestProto body = RequestVoteRequestProto.newBuilder()
                 .setServerRequest(ClientProtoUtils.toRaftRpcRequestProtoBuilder(
                         RaftGroupMemberId.valueOf(RatisPeers.toPeerId(candidate.id()), voterId.getGroupId()),
                         voterId.getPeerId()))
                 .setPreVote(true)
-                .setCandidateLastEntry(new EntryId(Integer.MAX_VALUE, 1).toTermIndex().toProto())
+                .setCandidateLastEntry(
+                        new EntryId(Integer.MAX_VALUE, 1).toTermIndex().toProto())
                 .build();
-        log.getDispatcher().handleVote(new RaftProtocol.VoteRequest(header, body)).join();
+        log.getDispatcher()
+                .handleVote(new RaftProtocol.VoteRequest(header, body))
+                .join();
     }
 }

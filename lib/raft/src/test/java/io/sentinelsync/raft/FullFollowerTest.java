@@ -3,6 +3,7 @@ package io.sentinelsync.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** A leader whose only running follower lacks committed entries and refuses them, because its disk is full. */
+/** A leader whose only reachable follower lacks committed entries and refuses them, because its disk is full. */
 @Execution(ExecutionMode.CONCURRENT)
 class FullFollowerTest {
     private final FaultyNetwork network = new FaultyNetwork(0);
@@ -22,19 +23,22 @@ class FullFollowerTest {
     @Test
     void confirmsLeadershipButCommitsNoEntry() throws IOException {
         try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
-            ReplicatedLog leader = leaveOnlyFullFollower(group);
+            group.awaitConvergence();
 
-            await().atMost(TestGroup.TIMEOUT)
-                    .untilAsserted(() -> assertThat(leader.confirmLeadership()).succeedsWithin(Duration.ofSeconds(1)));
-
-            // The restart rule takes a committed no-op for a majority that holds every entry.
-            assertThat(leader.commitNoOp()).failsWithin(Duration.ofSeconds(1));
+            // An election would leave a leader that cannot become ready, so the whole scenario is repeated after one.
+            await().atMost(TestGroup.TIMEOUT).untilAsserted(() -> {
+                ReplicatedLog leader = leaveOnlyFullFollower(group);
+                assertThat(leader.confirmLeadership()).succeedsWithin(Duration.ofSeconds(5));
+                // The restart rule takes a committed no-op for a majority that holds every entry.
+                assertThat(leader.commitNoOp()).failsWithin(Duration.ofSeconds(1));
+            });
         }
     }
 
     @Test
     void doesNotConfirmLeadershipFromEarlierHeartbeats() throws IOException {
         try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            group.awaitConvergence();
             ReplicatedLog leader = leaveOnlyFullFollower(group);
 
             network.dropsRequestSilently = request -> true;
@@ -43,17 +47,20 @@ class FullFollowerTest {
         }
     }
 
-    private static ReplicatedLog leaveOnlyFullFollower(TestGroup group) {
-        group.awaitConvergence();
-        int full = (group.awaitLeader() + 1) % 3;
-        group.getNode(full).state().hasDiskSpace = false;
-        group.commitEntries(2, 100);
-        int leader = group.awaitLeader();
-        RatisLog log = (RatisLog) group.getNode(leader).log();
-        await().atMost(TestGroup.TIMEOUT)
-                .until(() -> log.getRunningMember().getAppenders().stream()
-                        .anyMatch(appender -> appender.getHealth().isDiskFull()));
-        group.stopNodes(3 - leader - full);
-        return log;
+    /** Makes n1 the leader, fills the disk of n0 and cuts off n2. */
+    private ReplicatedLog leaveOnlyFullFollower(TestGroup group) {
+        network.dropsRequestSilently = request -> false;
+        group.getNode(0).state().hasDiskSpace = false;
+        RatisLog leader = (RatisLog) group.getNode(1).log();
+        await().atMost(TestGroup.TIMEOUT).until(() -> {
+            group.callLeader(log -> log.transferLeadership(new NodeId("n1")));
+            group.commitEntries(1, 100);
+            return leader.isLeader()
+                    && leader.getRunningMember().getAppenders().stream()
+                            .anyMatch(appender -> appender.getHealth().isDiskFull());
+        });
+        network.dropsRequestSilently = request -> request instanceof RaftProtocol.AppendRequest append
+                && append.header().receiver().equals(new NodeId("n2"));
+        return leader;
     }
 }

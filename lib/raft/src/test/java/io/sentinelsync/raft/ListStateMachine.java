@@ -1,6 +1,5 @@
 package io.sentinelsync.raft;
 
-import java.util.function.LongSupplier;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /** Keeps the hash of every applied entry, in a file after each flush. */
 public final class ListStateMachine implements LogStateMachine {

@@ -1,6 +1,5 @@
 package io.sentinelsync.cluster.node;
 
-import io.sentinelsync.cluster.metadata.StreamPlacement;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.ClusterSettings;
@@ -14,6 +13,7 @@ import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.NodeTombstone;
 import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -105,14 +105,15 @@ public final class Membership {
      */
     private static void checkStreamsKeepMajority(MetadataView metadataView, NodeId nodeId) {
         for (StreamPlacement placement : metadataView.list(StreamPlacement.TABLE)) {
-            boolean isDispensable = placement.members().size() > 2
-                    && placement.leavingMembers().isEmpty();
+            boolean isDispensable =
+                    placement.members().size() > 2 && placement.leavingMembers().isEmpty();
             if (placement.hasMember(nodeId) && !placement.logLost() && !isDispensable) {
                 throw new ServiceException(ClusterError.NODE_REMOVAL_REFUSED, """
                         nodeId=%s cannot start without role=replicator, because streamId=%s with members=%s may need its vote. \
                         Remedy: start it with that role. Then wait until the stream has three members that stay, or run \
                         "sentinel-sync node remove" for this node and start it with the new roles after the removal.\
-                        """.formatted(nodeId, placement.streamId(), Lists.transform(placement.members(), Member::id)));
+                        """.formatted(
+                                nodeId, placement.streamId(), Lists.transform(placement.members(), Member::id)));
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.sentinelsync.cluster.placement;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -162,13 +162,15 @@ final class GroupReconciler {
     private List<Member> listAttainableVoters(GroupPlacement placement, List<Member> voters) {
         boolean isOptionalMove = placement.leavingMembers().stream().anyMatch(this::acceptsPlacement);
         return placement.listTargetVoters().stream()
-                .filter(member -> isOptionalMove || voters.contains(member) || !hasRecord(member.id(), NodeRecord::failed))
+                .filter(member ->
+                        isOptionalMove || voters.contains(member) || !hasRecord(member.id(), NodeRecord::failed))
                 .toList();
     }
 
     /** Returns whether a leaving member may have the only copy of entries that storage would read again after a crash. */
     private boolean needsLeavingLogs(ReplicatedLog log, GroupPlacement placement) {
-        return placement.leavingMembers().stream().anyMatch(id -> health.apply(id).isReachable())
+        return placement.leavingMembers().stream()
+                        .anyMatch(id -> health.apply(id).isReachable())
                 && !log.hasEntriesForAllReaders();
     }
 

@@ -83,7 +83,8 @@ final class MemberPlanner {
         for (NodeRecord removed : voters) {
             List<NodeRecord> remaining = new ArrayList<>(voters);
             remaining.remove(removed);
-            NodeRecord added = chooseNode(remaining, node -> node.acceptsPlacement() && !node.equals(removed) && isStable(node))
+            NodeRecord added = chooseNode(
+                            remaining, node -> node.acceptsPlacement() && !node.equals(removed) && isStable(node))
                     .orElse(removed);
             long zoneGain = countZonePeers(removed, remaining) - countZonePeers(added, remaining);
             if (zoneGain > 0

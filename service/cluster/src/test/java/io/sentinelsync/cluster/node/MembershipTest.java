@@ -1,26 +1,26 @@
 package io.sentinelsync.cluster.node;
 
-import io.sentinelsync.cluster.metadata.ClusterError;
-import io.sentinelsync.cluster.metadata.StreamPlacement;
-import io.sentinelsync.cluster.metadata.Role;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
-import java.util.EnumSet;
-import java.util.Set;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.ClusterSettings;
+import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -1,9 +1,5 @@
 package io.sentinelsync.cluster.placement;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Optional;
-import io.sentinelsync.cluster.metadata.MetadataPlacement;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
+import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -31,7 +28,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -187,7 +187,8 @@ class PlacementControllerTest {
                     .orElseThrow();
             states.values().forEach(state -> state.canLead = false);
 
-            Membership.setLifecycle(drained.getClient().metadata(), drained.getClient().nodeId(), NodeLifecycle.DRAINING)
+            Membership.setLifecycle(
+                            drained.getClient().metadata(), drained.getClient().nodeId(), NodeLifecycle.DRAINING)
                     .join();
 
             // The followers can lead during every other interval.
@@ -223,7 +224,8 @@ class PlacementControllerTest {
     void keepsLeavingMemberUntilReadersHavePassedRaftSnapshotOfSuccessor() {
         try (var cluster = TestCluster.start(directory, 1)) {
             createStreams(cluster);
-            ReplicatedLog founderLog = cluster.getNode(0).getRaftHost().findLog(1).orElseThrow();
+            ReplicatedLog founderLog =
+                    cluster.getNode(0).getRaftHost().findLog(1).orElseThrow();
             // Fills the first segment, so that the successor needs a Raft snapshot.
             founderLog.append(Bytes.wrap(new byte[10 << 20])).join();
             long lastIndex = Long.parseLong(founderLog.append(ENTRY).join().toUtf8());
@@ -236,7 +238,10 @@ class PlacementControllerTest {
                     .join();
 
             await().atMost(TestCluster.TIMEOUT)
-                    .until(() -> listLogs(cluster.getNode(1)).filter(ReplicatedLog::isLeader).count() == 3);
+                    .until(() -> listLogs(cluster.getNode(1))
+                                    .filter(ReplicatedLog::isLeader)
+                                    .count()
+                            == 3);
             await().during(Duration.ofSeconds(2))
                     .atMost(TestCluster.TIMEOUT)
                     .untilAsserted(() -> assertThat(listPlacements(cluster))
