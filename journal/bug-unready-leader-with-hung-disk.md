@@ -7,8 +7,10 @@ although two healthy members ran.
 entry. The failure was ignored, and the leader's heartbeats prevented another election. Ratis refuses a transfer in the same way while a
 configuration is uncommitted.
 
-**Fix.** In both states a hand-over steps down, provided that a follower can take over, and the member does not campaign for 2 s.
+**Fix.** If a follower that can take over has synced that entry and the leader has not, a hand-over steps down, and the member does not campaign for 2 s.
+Stepping down whenever the leader is not ready was tried first. It disturbed the founding of a cluster on a busy machine, where the watchdog also
+fires because the nodes do not know each other yet.
 
-**Test.** `ElectionTest.leaderThatIsNotReadyStepsDownAtHandOver`.
+**Test.** `ElectionTest.leaderWhoseFirstEntryIsNeverSyncedStepsDown`.
 
 **Cost.** Such a hand-over takes an election timeout instead of one round trip.

@@ -4,6 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.client.impl.ClientProtoUtils;
@@ -37,6 +40,9 @@ final class InboundHandler {
     private final RatisTransport transport;
     private CompletableFuture<?> lastDurableReply = completedFuture(null);
     private long lastLeaderTerm;
+
+    /** The term of each candidate's latest pre-vote. */
+    private final Map<RaftPeerId, Long> preVoteTerms = new HashMap<>();
 
     InboundHandler(RatisMember member, RaftServer.Division division, RatisTransport transport) {
         this.member = member;
@@ -103,10 +109,7 @@ final class InboundHandler {
     CompletableFuture<RaftProtocol.AppendReply> handleAppend(RaftProtocol.AppendRequest request) throws IOException {
         GroupContext group = member.getGroup();
         if (request.body().getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
-            if (request.header().historyId()
-                    != group.getDirectory().getManifest().historyId()) {
-                group.getDirectory().writeHistoryId(request.header().historyId());
-            }
+            adoptHistoryId(request);
             if (division.getInfo().isCandidate()) {
                 transport.cancelCalls();
             }
@@ -157,13 +160,15 @@ final class InboundHandler {
         // a removed one.
         RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         ElectionTimer timer = member.getElectionTimer();
-        RequestVoteReplyProto reply =
-                request.getPreVote() && division.getInfo().isFollower() && timer.isElectionOverdue()
-                        ? decidePreVote(request.getServerRequest(), candidate, candidateEntry)
-                        : division.getRaftServer().requestVote(request).toBuilder()
-                                .clearLastEntry()
-                                .clearShouldShutdown()
-                                .build();
+        RequestVoteReplyProto reply = request.getPreVote()
+                        && recordPreVote(candidate, request.getCandidateTerm())
+                        && division.getInfo().isFollower()
+                        && timer.isElectionOverdue()
+                ? decidePreVote(request.getServerRequest(), candidate, candidateEntry)
+                : division.getRaftServer().requestVote(request).toBuilder()
+                        .clearLastEntry()
+                        .clearShouldShutdown()
+                        .build();
         if (request.getPreVote()) {
             boolean isGranted =
                     (reply.getServerReply().getSuccess() || timer.overridesRefusal(candidate, candidateEntry))
@@ -203,6 +208,26 @@ final class InboundHandler {
                         .setLeaderTerm(division.getInfo().getCurrentTerm())
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build());
+    }
+
+    /**
+     * Holds Ratis's server lock, so that this member cannot win an election during the write. Its appenders would give the
+     * followers its previous ID, and it would refuse their messages forever.
+     */
+    private void adoptHistoryId(RaftProtocol.AppendRequest request) throws IOException {
+        LogDirectory directory = member.getGroup().getDirectory();
+        if (request.header().historyId() != directory.getManifest().historyId()) {
+            synchronized (division) {
+                if (request.body().getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+                    directory.writeHistoryId(request.header().historyId());
+                }
+            }
+        }
+    }
+
+    /** Returns whether the pre-vote is a repetition, which shows that the candidate's previous one has not led to an election. */
+    private boolean recordPreVote(RaftPeerId candidate, long term) {
+        return Objects.equals(preVoteTerms.put(candidate, term), term);
     }
 
     /**

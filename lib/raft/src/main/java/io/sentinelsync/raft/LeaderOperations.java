@@ -190,7 +190,7 @@ final class LeaderOperations {
                 .max(Comparator.comparing((PipelinedAppender appender) ->
                                 appender.getHealth().isStable())
                         .thenComparing(PipelinedAppender::getMatchIndex))
-                .map(appender -> awaitsCommit()
+                .map(appender -> delaysConfiguration(appender)
                         ? stepDown(HAND_OVER_CAMPAIGN_DELAY)
                         : transferLeadership(appender.getMember().id()))
                 .orElseGet(() -> completedFuture(null));
@@ -209,13 +209,12 @@ final class LeaderOperations {
     }
 
     /**
-     * Returns whether the leader's first entry or a configuration is pending. Ratis refuses a transfer meanwhile, and neither
-     * commits while the leader's own disk hangs.
+     * Returns whether {@code follower} has synced the latest configuration and this leader has not. Every term starts with one,
+     * and Ratis refuses a transfer until the leader's own disk lets it commit.
      */
-    private boolean awaitsCommit() {
-        return !division.getInfo().isLeaderReady()
-                || division.getRaftConf().getLogEntryIndex()
-                        > division.getRaftLog().getLastCommittedIndex();
+    private boolean delaysConfiguration(PipelinedAppender follower) {
+        long index = division.getRaftConf().getLogEntryIndex();
+        return follower.getMatchIndex() >= index && division.getRaftLog().getFlushIndex() < index;
     }
 
     /** Requires a majority of both halves of a joint configuration. */
