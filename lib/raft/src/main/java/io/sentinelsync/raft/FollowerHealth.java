@@ -27,11 +27,11 @@ final class FollowerHealth {
         long nowNanos = System.nanoTime();
         boolean isFast = nowNanos - sentNanos < SLOW_REPLY_NANOS;
         canLead = reply != null && reply.canLead();
-        if (!canLead || !isFast) {
-            lastUnhealthyNanos = nowNanos;
-        }
         if (reply != null && reply.body().getResult() != AppendResult.NOT_LEADER) {
             reachesLeader = reply.reachesLeader();
+        }
+        if (!canLead || !isFast || !reachesLeader) {
+            lastUnhealthyNanos = nowNanos;
         }
         if (request.durable()) {
             syncFast = isFast;
@@ -47,7 +47,7 @@ final class FollowerHealth {
         return diskFull;
     }
 
-    /** Returns whether the follower has had no restart, failure or slow reply for several seconds. */
+    /** Returns whether the follower has reached this node, with no restart, failure or slow reply, for several seconds. */
     boolean isStable() {
         return System.nanoTime() - lastUnhealthyNanos > STABILITY_NANOS;
     }

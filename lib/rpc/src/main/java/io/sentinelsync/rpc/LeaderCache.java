@@ -2,6 +2,7 @@ package io.sentinelsync.rpc;
 
 import io.sentinelsync.core.Address;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -21,6 +22,10 @@ public final class LeaderCache {
 
     public void recordLeader(Address address) {
         leader.set(address);
+    }
+
+    public Optional<Address> findLeader() {
+        return Optional.ofNullable(leader.get());
     }
 
     /** Makes one attempt; a {@link RetryPolicy} repeats it across an election. */

@@ -32,7 +32,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A real gateway on a loopback port, in front of a {@link ModelCluster}. */
@@ -45,6 +47,7 @@ final class GatewayFixture implements AutoCloseable {
     final MeterRegistry registry = new SimpleMeterRegistry();
     final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    final Set<NodeId> unreachableNodes = ConcurrentHashMap.newKeySet();
     final GatewayService service;
     private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
 
@@ -63,7 +66,7 @@ final class GatewayFixture implements AutoCloseable {
                         "app",
                         new TokenSettings(List.of(KEY.toJSONString()), List.of(), List.of(), false))
                 .withLimits(LimitOverrides.createLimits(limitOverrides));
-        Liveness liveness = nodeId -> true;
+        Liveness liveness = nodeId -> !unreachableNodes.contains(nodeId);
         var client = new ClusterClient(new NodeId("node-1"), rpc, cluster, liveness);
         service = GatewayService.start(client, registry, new TraceLog(), cluster, cluster, cluster, settings);
     }
@@ -107,6 +110,16 @@ final class GatewayFixture implements AutoCloseable {
             return response.isDone();
         });
         return response.join();
+    }
+
+    int readProbeStatus() throws Exception {
+        return sendRequest(createRequest("/probes/readiness", "ana", null))
+                .get()
+                .statusCode();
+    }
+
+    void waitForProbeStatus(int expectedStatus) {
+        await().atMost(TIMEOUT).until(() -> readProbeStatus() == expectedStatus);
     }
 
     HttpSyncStream openStream(HttpRequest.Builder request) throws Exception {

@@ -19,7 +19,7 @@ class SourceRefusalTest {
 
         refuseSource(SentinelError.SOURCE_OWNED);
 
-        waitForProbeStatus(503);
+        gateway.waitForProbeStatus(503);
         await().atMost(GatewayFixture.TIMEOUT)
                 .until(() -> gateway.service.getStatistics().connectionCount() == 0);
         assertThat(gateway.sendRequest(gateway.createRequest("/sync/stream", "ana", "{}"))
@@ -28,7 +28,7 @@ class SourceRefusalTest {
                 .isEqualTo(503);
 
         gateway.cluster.setRefusal(Optional.empty());
-        waitForProbeStatus(200);
+        gateway.waitForProbeStatus(200);
         assertThat(gateway.openStream("ana", "{}").readCheckpoint()).isEmpty();
     }
 
@@ -38,19 +38,11 @@ class SourceRefusalTest {
 
         refuseSource(SentinelError.SOURCE_MISMATCH);
 
-        waitForProbeStatus(503);
+        gateway.waitForProbeStatus(503);
         assertThat(gateway.openStream("ana", "{}").readCheckpoint()).containsKey("jobs/1");
     }
 
     private void refuseSource(SentinelError code) {
         gateway.cluster.setRefusal(Optional.of(new ServiceException(code, "The node must not use its source.")));
-    }
-
-    private void waitForProbeStatus(int expectedStatus) {
-        await().atMost(GatewayFixture.TIMEOUT)
-                .until(() -> gateway.sendRequest(gateway.createRequest("/probes/readiness", "ana", null))
-                                .get()
-                                .statusCode()
-                        == expectedStatus);
     }
 }

@@ -34,6 +34,11 @@ public interface Metadata {
      */
     Subscription subscribe(Consumer<MetadataView> listener);
 
+    /** Returns how the last read reached the leader, unless a call has failed since. */
+    default MetadataRoute getRoute() {
+        return MetadataRoute.DIRECT;
+    }
+
     /** Returns the random ID that the cluster drew when it was founded, or 0 until this node has joined. */
     long getClusterId();
 

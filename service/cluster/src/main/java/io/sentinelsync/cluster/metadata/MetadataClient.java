@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
@@ -20,11 +21,15 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the metadata leader and calls it, retrying across elections. Thread-safe. */
+/**
+ * Finds the metadata leader and calls it, retrying across elections. While only other nodes reach the leader, one of them
+ * relays the calls. Thread-safe.
+ */
 final class MetadataClient {
     private static final Duration FIRST_CALL_TIMEOUT = FailureTimeouts.scaleMillis(700);
     private static final RetryPolicy RETRY_POLICY =
@@ -39,6 +44,9 @@ final class MetadataClient {
     private final Set<Address> candidates = ConcurrentHashMap.newKeySet();
     private final CoalescedRead<Address> searches = new CoalescedRead<>(this::searchLeader);
     private final LeaderCache leader;
+    private final MetadataRelay relay;
+    private final AtomicReference<MetadataRelay.@Nullable Route> relayRoute = new AtomicReference<>();
+    private volatile MetadataRoute route = MetadataRoute.UNKNOWN;
     private volatile @Nullable ServiceException lastMismatch;
     private volatile boolean closed;
 
@@ -46,6 +54,7 @@ final class MetadataClient {
         this.rpc = rpc;
         this.copy = copy;
         leader = new LeaderCache(rpc, searches::readValue);
+        relay = new MetadataRelay(rpc, leader::findLeader, FIRST_CALL_TIMEOUT);
         this.onVotersReported = onVotersReported;
     }
 
@@ -74,6 +83,10 @@ final class MetadataClient {
         return rpc.call(address, MetadataProtocol.LOCATE, getCopyId(), FIRST_CALL_TIMEOUT);
     }
 
+    MetadataRoute getRoute() {
+        return route;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -84,8 +97,44 @@ final class MetadataClient {
 
     private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
         return RETRY_POLICY
-                .retryCall(timeout -> leader.callLeader(method, request, timeout), this::isClosed)
+                .retryCall(timeout -> attemptCall(method, request, timeout), this::isClosed)
                 .exceptionallyCompose(failure -> failedFuture(createUnavailableError(failure)));
+    }
+
+    private <Q, R> CompletableFuture<R> attemptCall(RpcMethod<Q, R> method, Q request, Duration timeout) {
+        if (leader.findLeader().isPresent()) {
+            relayRoute.set(null);
+        }
+        MetadataRelay.Route relayed = relayRoute.get();
+        CompletableFuture<R> call;
+        if (relayed == null) {
+            call = leader.callLeader(method, request, timeout);
+        } else {
+            // This search restores the direct route once the leader answers again.
+            Futures.ignoreResult(searches.readValue());
+            call = relay.callLeader(relayed, method, request, timeout);
+        }
+        return call.whenComplete((response, failure) -> {
+            if (failure != null) {
+                relayRoute.compareAndSet(relayed, null);
+                route = MetadataRoute.UNKNOWN;
+            } else if (method.equals(MetadataProtocol.READ)) {
+                route = relayed == null ? MetadataRoute.DIRECT : MetadataRoute.RELAYED;
+            }
+        });
+    }
+
+    /** Selects the first candidate that reaches an acceptable leader. */
+    private void searchRelay() {
+        MetadataProtocol.CopyId copyId = getCopyId();
+        for (Address candidate : candidates) {
+            Futures.onSuccess(relay.locateLeaderVia(candidate, copyId, FIRST_CALL_TIMEOUT), report -> {
+                Address address = Address.parse(report.address());
+                if (acceptLeader(address, report.location(), copyId)) {
+                    relayRoute.compareAndSet(null, new MetadataRelay.Route(candidate, address));
+                }
+            });
+        }
     }
 
     private CompletableFuture<Address> searchLeader() {
@@ -98,18 +147,9 @@ final class MetadataClient {
                         if (copyId.clusterId() == 0 || copyId.clusterId() == location.clusterId()) {
                             onVotersReported.accept(location.voters());
                         }
-                        if (location.leading() && predatesGrowth(location)) {
-                            lastMismatch = createOldLeaderError(candidate);
-                        } else if (location.leading()) {
-                            try {
-                                MetadataProtocol.checkClusterId(copyId, location.clusterId());
-                                lastMismatch = null;
-                                leader.recordLeader(candidate);
-                                found.complete(candidate);
-                            } catch (ServiceException e) {
-                                lastMismatch =
-                                        isAccidentalFounder(candidate, location) ? createFounderError(candidate) : e;
-                            }
+                        if (acceptLeader(candidate, location, copyId)) {
+                            leader.recordLeader(candidate);
+                            found.complete(candidate);
                         }
                     })
                     .exceptionally(failure -> {
@@ -119,7 +159,30 @@ final class MetadataClient {
                         return null;
                     });
         }
-        return found.orTimeout(SEARCH_MILLIS, TimeUnit.MILLISECONDS);
+        return found.orTimeout(SEARCH_MILLIS, TimeUnit.MILLISECONDS).whenComplete((address, failure) -> {
+            if (failure != null && relayRoute.get() == null) {
+                searchRelay();
+            }
+        });
+    }
+
+    /** Returns whether the node at {@code address} leads this node's cluster, and records the reason if it leads another. */
+    private boolean acceptLeader(Address address, MetadataProtocol.Location location, MetadataProtocol.CopyId copyId) {
+        if (!location.leading()) {
+            return false;
+        }
+        if (predatesGrowth(location)) {
+            lastMismatch = createOldLeaderError(address);
+            return false;
+        }
+        try {
+            MetadataProtocol.checkClusterId(copyId, location.clusterId());
+            lastMismatch = null;
+            return true;
+        } catch (ServiceException e) {
+            lastMismatch = isAccidentalFounder(address, location) ? createFounderError(address) : e;
+            return false;
+        }
     }
 
     /**

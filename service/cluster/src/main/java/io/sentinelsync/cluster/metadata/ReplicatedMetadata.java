@@ -96,6 +96,11 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
     }
 
     @Override
+    public MetadataRoute getRoute() {
+        return client.getRoute();
+    }
+
+    @Override
     public long getClusterId() {
         return copy.clusterId();
     }

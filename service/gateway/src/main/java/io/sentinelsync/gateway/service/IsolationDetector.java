@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class IsolationDetector {
     enum Suspicion {
         NONE,
-        /** Half of the nodes that hold data are unreachable, no feed is live, or a peer serves more streams. */
+        /**
+         * Half of the nodes that hold data are unreachable, the metadata leader is not reached directly, no feed is live,
+         * or a peer serves more streams.
+         */
         PARTIAL,
         /** No other node that holds data is reachable. */
         TOTAL

@@ -1,6 +1,8 @@
 package io.sentinelsync.gateway.service;
 
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataRoute;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -46,7 +48,7 @@ final class ReadinessMonitor {
         this.sentinel = sentinel;
         this.transport = transport;
         this.actors = actors;
-        isolationDetector = new IsolationDetector(cluster.metadata()::readLatest);
+        isolationDetector = new IsolationDetector(this::probeCluster);
         peerFeedCheck =
                 new PeerFeedCheck(cluster, feeds, this::collectFeedLiveness, transport.connections()::isAvailable);
         streamIsolationDetector =
@@ -104,7 +106,25 @@ final class ReadinessMonitor {
         return liveness;
     }
 
+    /** A relay carries only metadata calls, so a relayed read does not show that this node can serve its streams. */
+    private CompletableFuture<?> probeCluster() {
+        Metadata metadata = cluster.metadata();
+        return metadata.readLatest().thenRun(() -> {
+            if (metadata.getRoute() == MetadataRoute.RELAYED
+                    && (assessPeers() != Suspicion.NONE || collectFeedLiveness().containsValue(false))) {
+                throw ConnectionRegistry.createEvictionError();
+            }
+        });
+    }
+
     private Suspicion assessIsolation() {
+        Suspicion suspicion = assessPeers();
+        return suspicion == Suspicion.NONE && cluster.metadata().getRoute() != MetadataRoute.DIRECT
+                ? Suspicion.PARTIAL
+                : suspicion;
+    }
+
+    private Suspicion assessPeers() {
         List<NodeRecord> nodes = cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(NodeRecord::holdsData)
                 .toList();

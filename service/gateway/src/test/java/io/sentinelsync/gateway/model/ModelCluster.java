@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataRoute;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -68,6 +69,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private final List<Runnable> headReadActions = new ArrayList<>();
     private volatile MetadataView metadata = MetadataView.EMPTY;
     private volatile boolean isReachable = true;
+    private volatile MetadataRoute route = MetadataRoute.DIRECT;
     private volatile Optional<ServiceException> refusal = Optional.empty();
     private CompletableFuture<Void> storageGate = CompletableFuture.completedFuture(null);
     private double faultProbability;
@@ -294,9 +296,22 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         return metadata;
     }
 
+    /** With {@link MetadataRoute#UNKNOWN}, reads of the metadata fail while all other calls succeed. */
+    public void setRoute(MetadataRoute route) {
+        this.route = route;
+    }
+
+    @Override
+    public MetadataRoute getRoute() {
+        return route;
+    }
+
     @Override
     public CompletableFuture<MetadataView> readLatest() {
-        return callRemotely(this::getView);
+        return callRemotely(() -> {
+            checkAvailable(route != MetadataRoute.UNKNOWN);
+            return getView();
+        });
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -14,6 +15,7 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -43,6 +45,8 @@ import org.bson.BsonDocument;
 /** Runs this node's {@link ScanWorker} on the real source and network, and connects the node's leaders to all workers. */
 public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSource, AutoCloseable {
     private record StreamEvaluator(StreamId streamId, SyncRules rules, DocumentEvaluator evaluator) {}
+
+    private static final Duration METADATA_TIMEOUT = FailureTimeouts.scaleMillis(500);
 
     private final ClusterClient cluster;
     private final BackgroundBudget backgroundBudget;
@@ -174,7 +178,9 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     private void registerHandlers(ScanWorker worker) {
         Rpc rpc = cluster.rpc();
-        rpc.register(ScanMethods.READ_CHUNK, worker::readChunk);
+        rpc.register(
+                ScanMethods.READ_CHUNK,
+                request -> awaitRules(request.streamId()).thenCompose(unused -> worker.readChunk(request)));
         rpc.register(
                 ScanMethods.READ_ROWS,
                 request -> worker.readRows(request).thenApply(rows -> {
@@ -184,6 +190,22 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
         rpc.register(
                 ScanMethods.SPLIT_COLLECTION,
                 request -> CompletableFuture.supplyAsync(() -> splitter.findOrCreateSplit(request), blockingPool));
+    }
+
+    /** Refreshes the metadata if it lacks {@code rulesId}. Fails soon if it cannot, so that the leader asks another worker. */
+    private CompletableFuture<?> awaitRules(StreamId rulesId) {
+        Metadata metadata = cluster.metadata();
+        if (evaluators.getIfPresent(rulesId) != null
+                || StreamRecord.findByRulesId(metadata.getView(), rulesId).isPresent()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return metadata.readLatest()
+                .orTimeout(METADATA_TIMEOUT.toNanos(), NANOSECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new ServiceException(
+                        ClusterError.METADATA_UNAVAILABLE,
+                        "The worker %s lacks the rules with rulesId=%s and cannot read the metadata."
+                                .formatted(cluster.nodeId(), rulesId),
+                        failure)));
     }
 
     /** Returns an empty filter unless all {@code streams} have the same. A disjunction rarely skips enough to pay off. */
@@ -208,7 +230,6 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     private StreamEvaluator createEvaluator(StreamId rulesId) {
         Metadata metadata = cluster.metadata();
         StreamRecord stream = StreamRecord.findByRulesId(metadata.getView(), rulesId)
-                .or(() -> StreamRecord.findByRulesId(metadata.readLatest().join(), rulesId))
                 .orElseThrow(() -> new ServiceException(
                         ReplicatorError.STREAM_UNAVAILABLE,
                         "No stream has rules with rulesId=%s any more.".formatted(rulesId)));
