@@ -7,6 +7,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoreError;
@@ -23,7 +24,18 @@ import org.jspecify.annotations.Nullable;
  * @param authority if present, peers must show a certificate that it signed
  */
 public record TlsFiles(Path certificate, Path key, @Nullable Path authority) {
+    /** Throws if the key does not match the certificate, which otherwise only the peers' handshakes would show. */
     public SslContext createServerContext() {
+        if (authority == null) {
+            SslContext context = buildServerContext();
+            runHandshake(context, createTrustingClientContext().newHandler(ByteBufAllocator.DEFAULT));
+            return context;
+        }
+        new TlsFiles(certificate, key, null).createServerContext();
+        return buildServerContext();
+    }
+
+    private SslContext buildServerContext() {
         return buildContext(() -> SslContextBuilder.forServer(certificate.toFile(), key.toFile())
                 .clientAuth(authority == null ? ClientAuth.NONE : ClientAuth.REQUIRE));
     }
@@ -37,14 +49,23 @@ public record TlsFiles(Path certificate, Path key, @Nullable Path authority) {
      * the certificate must also be valid, signed by it and issued for the host of {@code address}.
      */
     public void checkHandshake(Address address) {
-        SslContext clientContext = authority != null
-                ? createClientContext()
-                : buildContext(() -> SslContextBuilder.forClient()
-                        .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                        .endpointIdentificationAlgorithm(null));
-        var server = new EmbeddedChannel(createServerContext().newHandler(ByteBufAllocator.DEFAULT));
-        var client =
-                new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port()));
+        SslContext serverContext = createServerContext();
+        if (authority != null) {
+            runHandshake(
+                    serverContext,
+                    createClientContext().newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port()));
+        }
+    }
+
+    private SslContext createTrustingClientContext() {
+        return buildContext(() -> SslContextBuilder.forClient()
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .endpointIdentificationAlgorithm(null));
+    }
+
+    private void runHandshake(SslContext serverContext, SslHandler clientHandler) {
+        var server = new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
+        var client = new EmbeddedChannel(clientHandler);
         try {
             while (transferOutput(client, server)) {
                 transferOutput(server, client);

@@ -245,6 +245,21 @@ class HttpEndpointTest {
     }
 
     @Test
+    void refusesTlsKeyOfAnotherCertificate(@TempDir Path directory) throws Exception {
+        CertificateBuilder builder =
+                new CertificateBuilder().subject("CN=gateway").setIsCertificateAuthority(true);
+        Path certificate = Files.writeString(
+                directory.resolve("certificate.pem"), builder.buildSelfSigned().getCertificatePEM());
+        Path key = Files.writeString(
+                directory.resolve("key.pem"), builder.buildSelfSigned().getPrivateKeyPEM());
+
+        for (TlsFiles files :
+                List.of(new TlsFiles(certificate, key, null), new TlsFiles(certificate, key, certificate))) {
+            assertThatThrownBy(files::createServerContext).hasMessageContaining("A TLS handshake with certificate=");
+        }
+    }
+
+    @Test
     void streamsOverTls(@TempDir Path directory) throws Exception {
         X509Bundle bundle = new CertificateBuilder()
                 .subject("CN=gateway")
