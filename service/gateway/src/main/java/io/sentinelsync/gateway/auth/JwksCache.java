@@ -4,22 +4,19 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
-import com.nimbusds.jose.util.ResourceRetriever;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewayStatistics.JwksFailure;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.URL;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,12 +29,10 @@ final class JwksCache {
     private static final Logger LOG = LoggerFactory.getLogger(JwksCache.class);
     private static final long REFRESH_AFTER_MILLIS = Duration.ofMinutes(5).toMillis();
     private static final long EXPIRE_AFTER_MILLIS = Duration.ofHours(1).toMillis();
-    private static final long MIN_FETCH_INTERVAL_MILLIS = 2_000;
-    private static final int FETCH_TIMEOUT_MILLIS = 30_000;
-    private static final int MAX_RESPONSE_BYTES = 1 << 20;
+    static final long MIN_FETCH_INTERVAL_MILLIS = 2_000;
 
     private final URI url;
-    private final ResourceRetriever retriever;
+    private final JwksDownloader downloader;
     private final InstantSource clock;
     private final Executor fetchExecutor;
     private final long createdAtMillis;
@@ -56,19 +51,14 @@ final class JwksCache {
     @GuardedBy("this")
     private CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
 
+    /** Completes at the end of the next fetch that starts. Null while nobody waits for one. */
+    @GuardedBy("this")
+    private @Nullable CompletableFuture<Void> nextFetch;
+
     JwksCache(URI url, boolean allowsPlainText, InstantSource clock, Executor fetchExecutor) {
         checkUrl(url);
         this.url = url;
-        this.retriever = new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_RESPONSE_BYTES) {
-            @Override
-            protected HttpURLConnection openHTTPConnection(URL location) throws IOException {
-                HttpURLConnection connection = super.openHTTPConnection(location);
-                // The JDK follows only redirects that keep the scheme, but one from loopback can name any host.
-                connection.setInstanceFollowRedirects(
-                        allowsPlainText || url.getScheme().equals("https"));
-                return connection;
-            }
-        };
+        this.downloader = new JwksDownloader(url, allowsPlainText, clock);
         this.clock = clock;
         this.createdAtMillis = clock.millis();
         this.fetchExecutor = fetchExecutor;
@@ -96,12 +86,20 @@ final class JwksCache {
         return fetchedAtMillis == 0 && clock.millis() - createdAtMillis <= EXPIRE_AFTER_MILLIS;
     }
 
-    Optional<JwksFailure> findFailure() {
-        return Optional.ofNullable(failureCause).map(cause -> new JwksFailure(url.getHost(), cause, !isExpired()));
+    /** With {@code requiresKeys}, a fetched set without a usable key counts as a failure too. */
+    Optional<JwksFailure> findFailure(boolean requiresKeys) {
+        boolean hasKeys = !getKeys().isEmpty();
+        return Optional.ofNullable(failureCause)
+                .or(() -> requiresKeys && !hasKeys && !isExpired()
+                        ? Optional.of("the set has no supported public signature key")
+                        : Optional.empty())
+                .map(cause -> new JwksFailure(url.getHost(), cause, hasKeys));
     }
 
-    synchronized void refreshIfDue() {
-        if (failureCause != null || Math.abs(clock.millis() - fetchedAtMillis) > REFRESH_AFTER_MILLIS) {
+    synchronized void refreshIfDue(boolean requiresKeys) {
+        if (nextFetch != null
+                || findFailure(requiresKeys).isPresent()
+                || Math.abs(clock.millis() - fetchedAtMillis) > REFRESH_AFTER_MILLIS) {
             Futures.logFailure(refreshKeys());
         }
     }
@@ -110,16 +108,30 @@ final class JwksCache {
     synchronized CompletableFuture<Void> refreshKeys() {
         if (fetch.isDone() && Math.abs(clock.millis() - attemptedAtMillis) >= MIN_FETCH_INTERVAL_MILLIS) {
             attemptedAtMillis = clock.millis();
-            fetch = CompletableFuture.runAsync(this::fetchKeys, fetchExecutor);
+            CompletableFuture<Void> waiters = Objects.requireNonNullElseGet(nextFetch, CompletableFuture::new);
+            nextFetch = null;
+            fetch = CompletableFuture.runAsync(
+                    () -> {
+                        fetchKeys();
+                        waiters.complete(null);
+                    },
+                    fetchExecutor);
         }
         return fetch;
+    }
+
+    /** Completes at the end of a fetch that starts after this call, through {@link #refreshKeys} or {@link #refreshIfDue}. */
+    synchronized CompletableFuture<Void> requestNextFetch() {
+        if (nextFetch == null) {
+            nextFetch = new CompletableFuture<>();
+        }
+        return nextFetch;
     }
 
     private void fetchKeys() {
         try {
             List<VerificationKey> fetchedKeys = VerificationKey.parseKeySet(
-                    JSONObjectUtils.parse(
-                            retriever.retrieveResource(url.toURL()).getContent()),
+                    JSONObjectUtils.parse(downloader.downloadBody()),
                     JwksCache::isPublicSignatureKey,
                     "the JWKS of host=" + url.getHost());
             synchronized (this) {

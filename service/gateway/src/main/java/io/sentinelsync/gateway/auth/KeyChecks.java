@@ -21,11 +21,10 @@ public final class KeyChecks {
     public static int fetchKeyCount(URI url, boolean allowsPlainText) {
         var cache = new JwksCache(url, allowsPlainText, InstantSource.system(), Runnable::run);
         cache.refreshKeys().join();
-        if (cache.getKeys().isEmpty()) {
-            throw GatewayError.JWKS_UNAVAILABLE.createException(cache.findFailure()
-                    .map(failure -> "Cannot fetch the JWKS of host=%s: %s".formatted(url.getHost(), failure.cause()))
-                    .orElse("The JWKS of host=%s has no supported public signature key.".formatted(url.getHost())));
-        }
+        cache.findFailure(true).ifPresent(failure -> {
+            throw GatewayError.JWKS_UNAVAILABLE.createException(
+                    "Cannot fetch the JWKS of host=%s: %s".formatted(url.getHost(), failure.cause()));
+        });
         return cache.getKeys().size();
     }
 }

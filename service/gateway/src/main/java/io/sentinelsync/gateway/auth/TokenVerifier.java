@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,9 @@ public final class TokenVerifier {
     private static final Pattern AUTHORIZATION = Pattern.compile("(?i:Token|Bearer) +(\\S+)");
     private static final int MAX_AUTHORIZATION_LENGTH = 32 * 1024;
     private static final long CLOCK_TOLERANCE_MILLIS = 60_000;
-    private static final long KEY_FETCH_WAIT_MILLIS = 3_000;
+    private static final long KEY_FETCH_WAIT_MILLIS = JwksCache.MIN_FETCH_INTERVAL_MILLIS + 3_000;
+    /** Nimbus converts a time to milliseconds, which overflows without an error. */
+    private static final long MAX_TIME_SECONDS = Long.MAX_VALUE / 1000;
     /** Anyone can send a token with an unknown key ID, and its request stays in memory while it waits. */
     static final int MAX_KEY_FETCH_WAITERS = 1_000;
 
@@ -78,7 +81,8 @@ public final class TokenVerifier {
 
     /** Must be called periodically. Does not block. */
     public void refreshKeysIfDue() {
-        caches.forEach(JwksCache::refreshIfDue);
+        boolean lacksKeys = lacksKeys();
+        caches.forEach(cache -> cache.refreshIfDue(lacksKeys));
     }
 
     /** Verifies an Authorization value, except its audience. The result fails with a {@link GatewayError}. */
@@ -101,13 +105,15 @@ public final class TokenVerifier {
      * of one URL among several do not count once they have expired on every node, because no other node is better then.
      */
     public boolean awaitsKeys() {
-        return caches.stream().anyMatch(JwksCache::awaitsFirstFetch)
-                || (inlineKeys.isEmpty() && caches.stream().allMatch(JwksCache::isExpired));
+        return caches.stream().anyMatch(JwksCache::awaitsFirstFetch) || lacksKeys();
     }
 
-    /** Returns the JWKS URLs whose last fetch failed. */
+    /** Returns the JWKS URLs whose last fetch failed and, if this node has no key at all, those with an empty set. */
     public List<JwksFailure> listJwksFailures() {
-        return caches.stream().flatMap(cache -> cache.findFailure().stream()).toList();
+        boolean lacksKeys = lacksKeys();
+        return caches.stream()
+                .flatMap(cache -> cache.findFailure(lacksKeys).stream())
+                .toList();
     }
 
     /** Returns the {@code sub} claim without verifying the token, for diagnosis only. */
@@ -119,6 +125,11 @@ public final class TokenVerifier {
         } catch (ServiceException e) {
             return Optional.empty();
         }
+    }
+
+    private boolean lacksKeys() {
+        return inlineKeys.isEmpty()
+                && caches.stream().allMatch(cache -> cache.getKeys().isEmpty());
     }
 
     private static SignedJWT parseToken(@Nullable String authorization) {
@@ -148,10 +159,17 @@ public final class TokenVerifier {
                     "This node has %d requests that wait for a JWKS fetch. Retry later."
                             .formatted(MAX_KEY_FETCH_WAITERS));
         }
-        return CompletableFuture.allOf(
-                        caches.stream().map(JwksCache::refreshKeys).toArray(CompletableFuture<?>[]::new))
+        // A running or recent fetch can predate the key, so only a later one shows that the key is unknown.
+        CompletableFuture<Void> laterFetches = awaitCaches(JwksCache::requestNextFetch);
+        return awaitCaches(JwksCache::refreshKeys)
+                .thenCompose(ignored ->
+                        selectKeys(header).isEmpty() ? laterFetches : CompletableFuture.<Void>completedFuture(null))
                 .completeOnTimeout(null, KEY_FETCH_WAIT_MILLIS, MILLISECONDS)
                 .whenComplete((ignored, failure) -> keyFetchWaiters.release());
+    }
+
+    private CompletableFuture<Void> awaitCaches(Function<JwksCache, CompletableFuture<Void>> operation) {
+        return CompletableFuture.allOf(caches.stream().map(operation).toArray(CompletableFuture<?>[]::new));
     }
 
     /** Returns the keys for the header's algorithm among those with its ID or, if there are none, with no ID. */
@@ -188,6 +206,7 @@ public final class TokenVerifier {
             String claimsJson = token.getPayload().toString();
             Map<String, Object> claims = JSONObjectUtils.parse(claimsJson);
             checkIssuer(claims, signingKeys);
+            checkTimeRanges(claims);
             // Nimbus refuses these claims unless they are strings, which PowerSync does not require.
             claims.keySet().removeAll(Set.of("jti", "iss"));
             return checkClaims(JWTClaimsSet.parse(claims), claimsJson);
@@ -212,6 +231,15 @@ public final class TokenVerifier {
         if (!issuers.isEmpty() && (issuer == null || !issuers.contains(issuer))) {
             throw GatewayError.TOKEN_ISSUER_MISMATCH.createException(
                     "The token's iss=%s is not in gateway.issuers.".formatted(issuer));
+        }
+    }
+
+    private static void checkTimeRanges(Map<String, Object> claims) {
+        for (String name : List.of("iat", "nbf", "exp")) {
+            if (claims.get(name) instanceof Number seconds && Math.abs(seconds.doubleValue()) >= MAX_TIME_SECONDS) {
+                throw GatewayError.TOKEN_INVALID.createException(
+                        "The token's %s=%s is out of range.".formatted(name, seconds));
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.ECDSAVerifier;
 import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jose.crypto.RSASSAVerifier;
+import com.nimbusds.jose.crypto.impl.CriticalHeaderParamsDeferral;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
@@ -137,6 +138,10 @@ record VerificationKey(
         byte[] encoded = HexFormat.of().parseHex(prefix + HexFormat.of().formatHex(key.getDecodedX()));
         PublicKey publicKey = KeyFactory.getInstance("EdDSA").generatePublic(new X509EncodedKeySpec(encoded));
         return token -> {
+            // Nimbus's own verifiers apply the same policy to the header "crit" (RFC 7515, section 4.1.11).
+            if (!new CriticalHeaderParamsDeferral().headerPasses(token.getHeader())) {
+                return false;
+            }
             Signature signature = Signature.getInstance("EdDSA");
             signature.initVerify(publicKey);
             signature.update(token.getSigningInput());

@@ -3,7 +3,9 @@ package io.sentinelsync.gateway.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -48,6 +50,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,7 +63,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenVerifierTest {
-    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    private volatile Instant now = Instant.parse("2027-01-01T00:00:00Z");
     /** Null makes the JWKS server fail. */
     private volatile @Nullable String publishedKeys;
 
@@ -116,11 +119,12 @@ class TokenVerifierTest {
                 .build());
         String header = new JWSHeader(JWSAlgorithm.EdDSA).toBase64URL() + ".";
         String signingInput = header + createClaims(Map.of()).toBase64URL();
-        Signature signer = Signature.getInstance(curve);
-        signer.initSign(pair.getPrivate());
-        signer.update(signingInput.getBytes(UTF_8));
-        String signature = "." + Base64URL.encode(signer.sign());
+        String signature = createEdwardsSignature(pair, signingInput);
+        String criticalInput = Base64URL.encode("{\"alg\":\"EdDSA\",\"crit\":[\"scope\"],\"scope\":1}") + "."
+                + createClaims(Map.of()).toBase64URL();
 
+        assertThat(verifyToken(verifier, criticalInput + createEdwardsSignature(pair, criticalInput)))
+                .isEqualTo("TOKEN_SIGNATURE_INVALID");
         assertThat(verifyToken(verifier, signingInput + signature)).isEqualTo("ana");
         assertThat(verifyToken(
                         verifier, header + createClaims(Map.of("sub", "ben")).toBase64URL() + signature))
@@ -194,12 +198,87 @@ class TokenVerifierTest {
         assertThat(verifyToken(verifier, signToken(oldKey, Map.of()))).isEqualTo("ana");
 
         publishedKeys = new JWKSet(newKey).toString(false);
-        assertThat(verifyToken(verifier, signToken(newKey, Map.of()))).isEqualTo("TOKEN_INVALID");
-        now = now.plusSeconds(5);
+        CompletableFuture<String> newResult = startVerification(verifier, signToken(newKey, Map.of()), false);
+        verifier.refreshKeysIfDue();
+        assertThat(fetchCount).hasValue(1);
+        now = now.plusSeconds(2);
+        verifier.refreshKeysIfDue();
+        assertThat(newResult.join()).isEqualTo("ana");
 
-        assertThat(verifyToken(verifier, signToken(newKey, Map.of()))).isEqualTo("ana");
-        assertThat(verifyToken(verifier, signToken(oldKey, Map.of()))).isEqualTo("TOKEN_INVALID");
+        CompletableFuture<String> oldResult = startVerification(verifier, signToken(oldKey, Map.of()), false);
+        verifier.refreshKeysIfDue();
         assertThat(fetchCount).hasValue(2);
+        now = now.plusSeconds(2);
+        verifier.refreshKeysIfDue();
+        assertThat(oldResult.join()).isEqualTo("TOKEN_INVALID");
+
+        now = now.plusSeconds(2);
+        verifier.refreshKeysIfDue();
+        assertThat(fetchCount).hasValue(3);
+    }
+
+    @Test
+    void dropsKeysAndAwaitsNewOnesWhenTheOnlySetBecomesEmpty() throws Exception {
+        JWK key = generateKey("ES256", "key-1");
+        publishedKeys = new JWKSet(key).toString();
+        TokenVerifier verifier = createVerifier(null);
+
+        publishedKeys = "{\"keys\":[]}";
+        now = now.plus(Duration.ofMinutes(6));
+        verifier.refreshKeysIfDue();
+        assertThat(verifier.awaitsKeys()).isTrue();
+        assertThat(verifier.listJwksFailures()).singleElement().matches(failure -> !failure.hasValidKeys());
+        now = now.plusSeconds(2);
+        assertThat(verifyToken(verifier, signToken(key, Map.of()))).isEqualTo("TOKEN_INVALID");
+
+        publishedKeys = new JWKSet(key).toString();
+        now = now.plusSeconds(2);
+        verifier.refreshKeysIfDue();
+        assertThat(verifier.awaitsKeys()).isFalse();
+        assertThat(verifier.listJwksFailures()).isEmpty();
+    }
+
+    @Test
+    void acceptsEmptySetBesideAnInlineKey() throws Exception {
+        publishedKeys = "{\"keys\":[]}";
+        TokenVerifier verifier = createVerifier(generateKey("HS256", "key-1"), true);
+
+        now = now.plusSeconds(2);
+        verifier.refreshKeysIfDue();
+
+        assertThat(verifier.awaitsKeys()).isFalse();
+        assertThat(verifier.listJwksFailures()).isEmpty();
+        assertThat(fetchCount).hasValue(1);
+    }
+
+    @Test
+    void abandonsResponseThatNeverEnds() throws Exception {
+        server.createContext("/endless", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            while (true) {
+                exchange.getResponseBody().write(' ');
+                exchange.getResponseBody().flush();
+                now = now.plusSeconds(10);
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+            }
+        });
+        jwksPath = "/endless";
+        fetchExecutor = ForkJoinPool.commonPool();
+
+        TokenVerifier verifier = createVerifier(null);
+
+        await().atMost(Duration.ofSeconds(20))
+                .until(() -> verifier.listJwksFailures().stream()
+                        .anyMatch(failure -> failure.cause().contains("did not end")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"nbf,1e300", "nbf,1e16", "iat,1e300", "exp,-1e300"})
+    void refusesTimeThatOverflows(String claim, double seconds) throws Exception {
+        JWK key = generateKey("HS256", "key-1");
+
+        assertThat(verifyToken(createVerifier(key), signToken(key, Map.of(claim, seconds))))
+                .isEqualTo("TOKEN_INVALID");
     }
 
     @Test
@@ -249,8 +328,9 @@ class TokenVerifierTest {
         publishedKeys = new JWKSet(keys).toString(false);
 
         for (JWK key : keys) {
-            assertThat(verifyToken(createVerifier(null), signToken(key, Map.of())))
-                    .isEqualTo("TOKEN_INVALID");
+            TokenVerifier verifier = createVerifier(null);
+            now = now.plusSeconds(2);
+            assertThat(verifyToken(verifier, signToken(key, Map.of()))).isEqualTo("TOKEN_INVALID");
         }
     }
 
@@ -322,8 +402,10 @@ class TokenVerifierTest {
         publishedKeys = new JWKSet(key).toString();
         jwksPath = "/redirect";
         allowsPlainText = isAllowed;
+        TokenVerifier verifier = createVerifier(null);
+        now = now.plusSeconds(2);
 
-        assertThat(verifyToken(createVerifier(null), signToken(key, Map.of()))).isEqualTo(expected);
+        assertThat(verifyToken(verifier, signToken(key, Map.of()))).isEqualTo(expected);
     }
 
     @Test
@@ -386,6 +468,13 @@ class TokenVerifierTest {
         return verifier.verifyAuthorization("Bearer " + token, isUrgent)
                 .thenApply(AuthenticatedUser::userId)
                 .exceptionally(failure -> ServiceException.from(failure).getCode());
+    }
+
+    private static String createEdwardsSignature(KeyPair pair, String signingInput) throws Exception {
+        Signature signer = Signature.getInstance("EdDSA");
+        signer.initSign(pair.getPrivate());
+        signer.update(signingInput.getBytes(UTF_8));
+        return "." + Base64URL.encode(signer.sign());
     }
 
     private static JWK generateKey(String algorithmName, String keyId) throws JOSEException {
