@@ -149,7 +149,7 @@ public record NodeConfig(
                                     e.getProblemMark()
                                             .map(mark -> mark.getLine() + 1)
                                             .orElse(1),
-                                    e.getProblem()
+                                    YamlHints.redactProblem(e.getProblem())
                                             + YamlHints.describeIrregularSpace(
                                                     new String(Files.readAllBytes(file), StandardCharsets.UTF_8))));
         } catch (YamlEngineException e) {

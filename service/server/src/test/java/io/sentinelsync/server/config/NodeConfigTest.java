@@ -59,6 +59,16 @@ class NodeConfigTest {
     }
 
     @Test
+    void omitsUnquotedSecretFromSyntaxError() {
+        for (String token : List.of("*hunter2hunter2", "!hunter2hunter2", "!hunter2!hunter2", "!!hunter2hunter2")) {
+            assertThatThrownBy(() -> readConfig(MINIMAL.replace("${TOKEN}", token)))
+                    .hasMessageContaining("config.yaml:11")
+                    .hasMessageNotContaining("hunter2")
+                    .hasNoCause();
+        }
+    }
+
+    @Test
     void overridesNestedSettingsWithUnits() throws IOException {
         NodeConfig config =
                 readConfig(MINIMAL + "  limits: {max_request_bytes: 1.5 MiB}\nstorage: {resume_window: 2d}\n");
