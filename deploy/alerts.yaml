@@ -34,7 +34,12 @@ groups:
     labels: {severity: critical}
     annotations: {summary: A stream has no leader}
   - alert: StreamResnapshotting
-    expr: max by (rule_set, stream) (sentinelsync_replicator_resnapshotting) > 0 or sum by (rule_set, stream) (increase(sentinelsync_replicator_resnapshots_total[5m])) > 0
+    # Only the leader exports the counter, so it is compared across nodes and across the time without a leader.
+    expr: >-
+      max by (rule_set, stream) (sentinelsync_replicator_resnapshotting) > 0
+      or max by (rule_set, stream) (max_over_time(sentinelsync_replicator_resnapshots_total[5m])) > (
+        max by (rule_set, stream) (max_over_time(sentinelsync_replicator_resnapshots_total[1d] offset 5m))
+        or min by (rule_set, stream) (min_over_time(sentinelsync_replicator_resnapshots_total[5m])))
     for: 0s
     labels: {severity: critical}
     annotations: {summary: A stream lost its position and scans the source again}

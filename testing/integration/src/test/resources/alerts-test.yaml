@@ -1,0 +1,37 @@
+# Unit tests of deploy/alerts.yaml, which bin/check-deploy runs with promtool.
+rule_files: [../../../../../deploy/alerts.yaml]
+evaluation_interval: 1m
+tests:
+- name: a re-snapshot under a new leader, after an outage of 20 minutes
+  interval: 1m
+  input_series:
+  - series: sentinelsync_replicator_resnapshots_total{instance="a", rule_set="north", stream="s"}
+    values: 0+0x9 stale
+  - series: sentinelsync_replicator_resnapshots_total{instance="b", rule_set="north", stream="s"}
+    values: _x30 1+0x20
+  alert_rule_test:
+  - {alertname: StreamResnapshotting, eval_time: 29m}
+  - alertname: StreamResnapshotting
+    eval_time: 31m
+    exp_alerts: &firing
+    - exp_labels: {severity: critical, rule_set: north, stream: s}
+      exp_annotations: {summary: A stream lost its position and scans the source again}
+  - {alertname: StreamResnapshotting, eval_time: 37m}
+- name: a re-snapshot under a new leader, in the first minutes of a stream
+  interval: 1m
+  input_series:
+  - series: sentinelsync_replicator_resnapshots_total{instance="a", rule_set="north", stream="s"}
+    values: 0 stale
+  - series: sentinelsync_replicator_resnapshots_total{instance="b", rule_set="north", stream="s"}
+    values: _ 1+0x5
+  alert_rule_test:
+  - {alertname: StreamResnapshotting, eval_time: 2m, exp_alerts: *firing}
+- name: a new leader without a re-snapshot
+  interval: 1m
+  input_series:
+  - series: sentinelsync_replicator_resnapshots_total{instance="a", rule_set="north", stream="s"}
+    values: 2+0x9 stale
+  - series: sentinelsync_replicator_resnapshots_total{instance="b", rule_set="north", stream="s"}
+    values: _x10 2+0x5
+  alert_rule_test:
+  - {alertname: StreamResnapshotting, eval_time: 11m}
