@@ -323,6 +323,19 @@ class IngestScenarioTest extends ScenarioTestBase {
     }
 
     @Test
+    void excludesCatchUpAfterRestartFromWriteRate() {
+        stream.getLeader().crashLeader();
+        spools.get(0).crashSpool();
+        writeFor(Duration.ofMinutes(5));
+
+        spools.get(0).startSpool();
+        writeFor(Duration.ofSeconds(15));
+
+        assertThat(spools.get(0).getStatus().bytesPerSecond())
+                .isBetween(1L, 2 * spools.get(1).getStatus().bytesPerSecond());
+    }
+
+    @Test
     void staysWithinLimitAndResnapshotsWhenBacklogExceedsIt() {
         spools.forEach(spool -> spool.maxBytes = 20_000);
         stream.getLeader().crashLeader();

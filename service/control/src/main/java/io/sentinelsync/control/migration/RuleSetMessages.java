@@ -130,6 +130,9 @@ public final class RuleSetMessages {
         if (migration.discardsCandidate()) {
             return "Version %d is deleted once it has no users.".formatted(newVersion);
         }
+        if (candidate.isRolledBack() && state.getTokenPolicyHoldReason() != null && !state.isHeldByTokenPolicy()) {
+            return "Version %d is kept. %s".formatted(newVersion, formatHoldRemedy(name));
+        }
         if (candidate.isRolledBack()) {
             return "%s replaces version %d with corrected rules, and %s deletes it."
                     .formatted(formatDeployCommand(name), newVersion, formatCommand("abort", name));

@@ -93,7 +93,9 @@ final class StreamConditions {
                     Code.STREAM_POSITION_EXPIRING,
                     "must re-snapshot unless it advances within about %d s.".formatted(resumableSeconds));
         }
-        if (hasSpools && status.ownCursorMillis() > MAX_OWN_CURSOR_MILLIS) {
+        // A paused stream reads nothing, and the spools keep its position.
+        boolean isPaused = ReplicatorError.STREAM_PAUSED.name().equals(status.reasonCode());
+        if (hasSpools && !isPaused && status.ownCursorMillis() > MAX_OWN_CURSOR_MILLIS) {
             addCondition(
                     WARNING,
                     Code.STREAM_BYPASSES_SPOOLS,
@@ -104,11 +106,18 @@ final class StreamConditions {
 
     private void checkContent() {
         if (stream.migration() != null && stream.migration().holdReason() != null) {
+            // On an active stream, the hold concerns a later deployment and not the stream's own version.
+            String state = stream.role().equals("active")
+                    ? "keeps serving. " + stream.migration().description()
+                    : "is held";
             addCondition(
                     WARNING,
                     Code.DEPLOYMENT_HELD,
-                    "is held. %s: %s"
-                            .formatted(Code.DEPLOYMENT_HELD, stream.migration().holdReason()));
+                    "%s. %s: %s"
+                            .formatted(
+                                    state,
+                                    Code.DEPLOYMENT_HELD,
+                                    stream.migration().holdReason()));
         }
         status.rejectedDocuments().stream()
                 .findFirst()

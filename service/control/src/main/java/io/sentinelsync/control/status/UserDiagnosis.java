@@ -1,5 +1,6 @@
 package io.sentinelsync.control.status;
 
+import io.sentinelsync.control.status.ClusterStatus.StreamView;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
 import io.sentinelsync.core.Json;
@@ -73,7 +74,10 @@ final class UserDiagnosis {
                         : connections);
         conditions.stream()
                 .filter(condition -> isCause(condition, !connections.isEmpty()))
-                .forEach(condition -> findings.add(condition.message()));
+                .forEach(condition -> findings.add(
+                        connections.isEmpty() && lastClosed.isEmpty()
+                                ? qualifyByRuleSet(condition, status)
+                                : condition.message()));
         if (connections.isEmpty()) {
             findings.add("The user has no connection to a reachable node."
                     + lastClosed
@@ -93,6 +97,18 @@ final class UserDiagnosis {
                 .filter(condition -> condition.code() == Code.DOCUMENTS_REJECTED && !connections.isEmpty())
                 .forEach(condition -> findings.add(condition.message()));
         return findings;
+    }
+
+    /** Without a connection, the user's rule set is unknown, so a stream of one of several is only a possible cause. */
+    private static String qualifyByRuleSet(Condition condition, ClusterStatus status) {
+        boolean hasSeveralRuleSets =
+                status.streams().stream().map(StreamView::ruleSet).distinct().count() > 1;
+        return status.streams().stream()
+                .filter(stream -> hasSeveralRuleSets && stream.status().id().equals(condition.stream()))
+                .map(stream ->
+                        "Only if the user belongs to rule set %s: %s".formatted(stream.ruleSet(), condition.message()))
+                .findFirst()
+                .orElse(condition.message());
     }
 
     private static String describeRefusal(Refusal refusal) {

@@ -128,6 +128,23 @@ class DeploymentSequenceTest {
     }
 
     @Test
+    void advisesAbortOnlyForTheHoldWhileRolledBackVersionIsKept() {
+        deployRules("second");
+        runSeconds(5);
+        applyAction("rollback");
+        runSeconds(20);
+        assertThat(deployRules("second", "nroth").holdReason()).isNotNull();
+
+        assertThat(RuleSetMessages.describeMigrationSteps(getState(), getState().candidate()))
+                .contains("abort --rule-set north` discards it")
+                .doesNotContain("deletes it");
+        applyAction("abort");
+        runSeconds(5);
+        assertThat(RuleSetMessages.describeMigrationSteps(getState(), getState().candidate()))
+                .contains("abort --rule-set north` deletes it");
+    }
+
+    @Test
     void holdsRulesWithTheirAudienceAndChecksThemAfterItsConfirmation() {
         assertThat(deployRules("second", "nroth").holdReason()).contains("refuse 1 of 1");
         runSeconds(5);

@@ -65,6 +65,9 @@ public final class SpoolNode implements AutoCloseable {
     /** The weight of the latest second in the write rate. */
     private static final double RATE_WEIGHT = 0.1;
 
+    /** The catch-up after a start has ended once the spool has been current at this many consecutive syncs. */
+    private static final int CURRENT_SYNC_COUNT = 3;
+
     private final NodeId nodeId;
     private final Spool spool;
     private final IngestEnvironment environment;
@@ -90,6 +93,7 @@ public final class SpoolNode implements AutoCloseable {
 
     // Confined to the sync task.
     private long lastSyncNanos;
+    private int currentSyncCount;
 
     /** Starts the node's tasks. {@code maxBytes} returns the present limit of the spool's size. */
     public SpoolNode(
@@ -287,7 +291,14 @@ public final class SpoolNode implements AutoCloseable {
             diskProblem = null;
         }
         double rate = writtenBytes * 1e9 / (nowNanos - lastSyncNanos);
-        bytesPerSecond = bytesPerSecond == 0 ? rate : bytesPerSecond + RATE_WEIGHT * (rate - bytesPerSecond);
+        if (currentSyncCount < CURRENT_SYNC_COUNT) {
+            // The catch-up is far faster than the source's writes, so it must not enter the average.
+            boolean isCurrent = copier.hasCopiedAll() && peers.getLagNanos(spool.getLastCounter()) < LONG_PERIOD_NANOS;
+            currentSyncCount = isCurrent ? currentSyncCount + 1 : 0;
+            bytesPerSecond = isCurrent ? 0 : rate;
+        } else {
+            bytesPerSecond = bytesPerSecond == 0 ? rate : bytesPerSecond + RATE_WEIGHT * (rate - bytesPerSecond);
+        }
         lastSyncNanos = nowNanos;
     }
 
