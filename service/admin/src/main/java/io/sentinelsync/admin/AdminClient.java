@@ -27,6 +27,7 @@ import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.Urls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -40,11 +41,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -87,8 +92,8 @@ public class AdminClient {
                 cluster.createAdminTlsContext());
     }
 
-    private AdminClient(URI url, String token, HttpClient client) {
-        this.urls = List.of(url);
+    private AdminClient(HttpClient client, List<URI> urls, String token) {
+        this.urls = urls;
         this.token = token;
         this.client = client;
     }
@@ -110,7 +115,43 @@ public class AdminClient {
 
     /** Returns a client of one live node, for a sequence of requests about state that only that node has. */
     public AdminClient selectLiveNode() {
-        return new AdminClient(findLiveUrl(), token, client);
+        return new AdminClient(client, List.of(findLiveUrl()), token);
+    }
+
+    /**
+     * Returns a client that also uses the admin URLs of the nodes in {@code status}, except those to which the token would
+     * travel with less protection than to the given URLs.
+     */
+    public AdminClient withClusterUrls(ClusterStatus status) {
+        Stream<URI> reportedUrls = status.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.report()))
+                .flatMap(report -> Stream.ofNullable(report.adminUrl()))
+                .map(URI::create)
+                .filter(reported -> urls.stream()
+                        .anyMatch(given -> given.getScheme().equalsIgnoreCase(reported.getScheme())
+                                && Urls.isPlainTextBeyondLoopback(given) == Urls.isPlainTextBeyondLoopback(reported)));
+        return new AdminClient(
+                client, Stream.concat(urls.stream(), reportedUrls).distinct().toList(), token);
+    }
+
+    /** Polls the status until it lacks {@code nodeId}. Fails once no node has answered for {@code silenceTimeout}. */
+    public void waitForRemoval(String nodeId, Duration silenceTimeout) {
+        while (true) {
+            ClusterStatus status;
+            try {
+                status = waitForStatus(ClusterStatus.class, silenceTimeout, any -> true);
+            } catch (ServiceException e) {
+                throw new ServiceException(
+                        LaunchError.ADMIN_UNAVAILABLE, """
+                        No node at %s has answered for %d s, so it is unknown whether nodeId=%s has left. The removal \
+                        needs no further command. Remedy: run `status` with the URL of another node.\
+                        """.formatted(urls, silenceTimeout.toSeconds(), nodeId), e);
+            }
+            if (status.nodes().stream().noneMatch(node -> node.id().value().equals(nodeId))) {
+                return;
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
     }
 
     /** Returns whether any node has finished starting. */
@@ -128,7 +169,7 @@ public class AdminClient {
     }
 
     public <T> T fetchStatus(Class<T> type) {
-        return sendRequest("GET", formatPath("status"), null, STATUS_TIMEOUT, type);
+        return sendRequest(findRunningUrl(), "GET", formatPath("status"), null, STATUS_TIMEOUT, type);
     }
 
     public List<ClusterEvent> listEvents() {
@@ -196,7 +237,7 @@ public class AdminClient {
 
     /** Returns JSON, because a backup must keep the fields that this release does not know. */
     public JsonNode exportMetadata() {
-        return sendRequest("GET", formatPath("metadata"), null, JsonNode.class);
+        return sendRequest(findRunningUrl(), "GET", formatPath("metadata"), null, REQUEST_TIMEOUT, JsonNode.class);
     }
 
     /** {@code versions} selects the version to restore, by rule set. */
@@ -246,7 +287,11 @@ public class AdminClient {
 
     /** Sends {@code body} as JSON, once. An error response becomes a {@link ServiceException} with the server's code. */
     protected <T> T sendRequest(String method, String path, @Nullable Object body, Duration timeout, Class<T> type) {
-        URI url = findLiveUrl();
+        return sendRequest(findLiveUrl(), method, path, body, timeout, type);
+    }
+
+    private <T> T sendRequest(
+            URI url, String method, String path, @Nullable Object body, Duration timeout, Class<T> type) {
         HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
                 .timeout(timeout)
                 .header("Authorization", "Bearer " + token)
@@ -268,16 +313,32 @@ public class AdminClient {
         return RESPONSE_MAPPER.convertValue(result, type);
     }
 
+    /** Falls back to a node that is still waiting for a quorum, which answers status and export requests. */
+    private URI findRunningUrl() {
+        var startingUrl = new AtomicReference<@Nullable URI>();
+        try {
+            return findLiveUrl(startingUrl::set);
+        } catch (ServiceException e) {
+            return Optional.ofNullable(startingUrl.get()).orElseThrow(() -> e);
+        }
+    }
+
     private URI findLiveUrl() {
+        return findLiveUrl(url -> {});
+    }
+
+    private URI findLiveUrl(Consumer<URI> onStartingNode) {
         var liveIndex = new CompletableFuture<Integer>();
-        probeUrls(preferredIndex, urls.size(), liveIndex).exceptionally(liveIndex::completeExceptionally);
+        probeUrls(preferredIndex, urls.size(), liveIndex, onStartingNode)
+                .exceptionally(liveIndex::completeExceptionally);
         int index = joinResponse(liveIndex, urls);
         preferredIndex = index;
         return urls.get(index);
     }
 
     /** Probes {@code count} URLs from {@code index}, starting each when the previous one has failed or is slow. */
-    private CompletableFuture<Boolean> probeUrls(int index, int count, CompletableFuture<Integer> liveIndex) {
+    private CompletableFuture<Boolean> probeUrls(
+            int index, int count, CompletableFuture<Integer> liveIndex, Consumer<URI> onStartingNode) {
         if (count == 0 || liveIndex.isDone()) {
             return CompletableFuture.completedFuture(false);
         }
@@ -287,6 +348,7 @@ public class AdminClient {
         CompletableFuture<Boolean> probe = client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 .thenApply(response -> {
                     if (response.statusCode() != 200) {
+                        onStartingNode.accept(urls.get(index));
                         throw new ServiceException(
                                 LaunchError.ADMIN_UNAVAILABLE, "the node has not joined a cluster yet");
                     }
@@ -294,7 +356,7 @@ public class AdminClient {
                 });
         return probe.exceptionally(failure -> false)
                 .completeOnTimeout(false, PROBE_STAGGER_MILLIS, TimeUnit.MILLISECONDS)
-                .thenCompose(unused -> probeUrls((index + 1) % urls.size(), count - 1, liveIndex))
+                .thenCompose(unused -> probeUrls((index + 1) % urls.size(), count - 1, liveIndex, onStartingNode))
                 .thenCombine(probe, Boolean::logicalOr);
     }
 

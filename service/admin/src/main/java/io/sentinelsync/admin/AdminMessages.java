@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The bodies of admin requests and responses that have no record in {@code control}. */
 public final class AdminMessages {
+    /** The record of a metadata export that holds a node's copy, which no quorum has confirmed. */
+    public static final String EXPORTED_WITHOUT_QUORUM = "exported-without-quorum";
+
     public record Takeover(boolean force) {}
 
     public record SourceMove(String to) {}

@@ -2,6 +2,8 @@ package io.sentinelsync.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sentinelsync.admin.AdminMessages;
 import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.core.Json;
@@ -19,7 +21,9 @@ import picocli.CommandLine.Parameters;
 final class MetadataCommand {
     @Command(name = "export", description = "Writes the rule sets and the sentinel's counter range to FILE.")
     void exportMetadata(@Mixin AdminOptions admin, @Parameters(paramLabel = "FILE") Path file) throws IOException {
-        Files.writeString(file, admin.createClient().exportMetadata().toPrettyString() + "\n");
+        JsonNode export = admin.createClient().exportMetadata();
+        Files.writeString(file, export.toPrettyString() + "\n");
+        warnIfUnconfirmed(export, file);
     }
 
     @Command(
@@ -37,14 +41,22 @@ final class MetadataCommand {
                     @Nullable
                     Map<String, Integer> versions)
             throws IOException {
-        RestoreResult result = admin.createClient()
-                .restoreMetadata(
-                        Json.MAPPER.readTree(Files.readAllBytes(file)), requireNonNullElse(versions, Map.of()));
+        JsonNode export = Json.MAPPER.readTree(Files.readAllBytes(file));
+        warnIfUnconfirmed(export, file);
+        RestoreResult result = admin.createClient().restoreMetadata(export, requireNonNullElse(versions, Map.of()));
         System.out.printf(
                 "Restored the rule sets %s. `status` shows their snapshots.%n",
                 Json.encode(result.restoredRuleSets()).toUtf8());
         if (result.message() != null && !result.message().isEmpty()) {
             System.out.println(result.message());
+        }
+    }
+
+    private static void warnIfUnconfirmed(JsonNode export, Path file) {
+        if (export.path("records").has(AdminMessages.EXPORTED_WITHOUT_QUORUM)) {
+            System.err.printf(
+                    "Warning: %s was exported without a metadata quorum. It is one node's copy at version=%d, and can lack later deployments. Prefer an export with a higher version.%n",
+                    file, export.path("version").asLong());
         }
     }
 }

@@ -7,7 +7,6 @@ import ch.qos.logback.core.OutputStreamAppender;
 import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.cli.options.AdminOptions;
 import io.sentinelsync.cluster.metadata.ClusterError;
-import io.sentinelsync.control.status.ClusterStatus;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.server.ServiceNode;
@@ -30,6 +29,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "node", description = "Runs one node with --config, or changes the cluster's nodes.")
 final class NodeCommand implements Callable<Integer> {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(25);
+    private static final Duration REMOVAL_SILENCE_TIMEOUT = Duration.ofMinutes(1);
 
     @Spec
     private CommandLine.Model.CommandSpec spec;
@@ -104,13 +104,11 @@ final class NodeCommand implements Callable<Integer> {
             @Mixin AdminOptions admin, @Option(names = "--node", paramLabel = "ID", required = true) String nodeId)
             throws IOException {
         AdminClient client = admin.createClient();
+        // The given URLs can all belong to the node that leaves.
+        AdminClient observer = client.withClusterUrls(client.fetchStatus());
         client.controlNode(nodeId, "remove");
         System.out.printf("Moving the data of %s. This continues if you interrupt the command.%n", nodeId);
-        client.waitForStatus(
-                ClusterStatus.class,
-                Duration.ofDays(1),
-                status -> status.nodes().stream()
-                        .noneMatch(node -> node.id().value().equals(nodeId)));
+        observer.waitForRemoval(nodeId, REMOVAL_SILENCE_TIMEOUT);
     }
 
     /** After an error, such as a thread that cannot start, the node would answer heartbeats without doing its work. */

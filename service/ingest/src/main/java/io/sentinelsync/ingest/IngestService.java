@@ -60,6 +60,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,10 @@ public final class IngestService implements AutoCloseable {
     private final SpoolSettings spoolSettings;
     private final NodeEnvironment environment = new NodeEnvironment();
     private final SpoolDirectory directory;
+    private final @Nullable MetadataView unconfirmedMetadata;
+
+    /** The segments that existed before the provisional spool started; null until it starts. */
+    private volatile @Nullable Set<Long> earlierSegmentIds;
 
     /** It is never shut down, because calls in progress complete on it. Its threads end when they are idle. */
     private final Executor pool = Executors.newCachedThreadPool(DaemonThreads.createFactory("ingest-%d"));
@@ -117,6 +122,25 @@ public final class IngestService implements AutoCloseable {
             SentinelClient sentinel,
             IngestSettings settings,
             SpoolSettings spoolSettings) {
+        this(cluster, events, meters, trace, onFatalError, source, sentinel, settings, spoolSettings, null);
+    }
+
+    /**
+     * With {@code unconfirmedMetadata}, which can be stale, the spool is provisional: it only records events. It answers no
+     * other node, changes no metadata, and deletes events only for lack of space.
+     */
+    public IngestService(
+            ClusterClient cluster,
+            EventLog events,
+            MeterRegistry meters,
+            TraceLog trace,
+            Consumer<Throwable> onFatalError,
+            Source source,
+            SentinelClient sentinel,
+            IngestSettings settings,
+            SpoolSettings spoolSettings,
+            @Nullable MetadataView unconfirmedMetadata) {
+        this.unconfirmedMetadata = unconfirmedMetadata;
         this.cluster = cluster;
         this.events = events;
         this.meters = meters;
@@ -127,7 +151,9 @@ public final class IngestService implements AutoCloseable {
         this.settings = settings;
         this.spoolSettings = spoolSettings;
         directory = new SpoolDirectory(settings.directory());
-        SpoolNode.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
+        if (unconfirmedMetadata == null) {
+            SpoolNode.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
+        }
         subscription = cluster.metadata().subscribe(metadataView -> executor.execute(this::reconcileSpool));
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
     }
@@ -144,10 +170,20 @@ public final class IngestService implements AutoCloseable {
         executor.shutdown();
         Uninterruptibles.awaitTerminationUninterruptibly(executor);
         SpoolNode current = running;
-        if (current != null) {
+        if (current != null && unconfirmedMetadata == null) {
             current.handOverEvents().join();
         }
         stopSpool();
+    }
+
+    /** Deletes what a provisional spool has added. Call it after {@link #close}. */
+    public void deleteProvisionalSegments() {
+        Set<Long> earlier = earlierSegmentIds;
+        if (earlier != null) {
+            directory.listSegments().stream()
+                    .filter(id -> !earlier.contains(id))
+                    .forEach(directory::deleteSegment);
+        }
     }
 
     private SpoolNode getSpoolNode() {
@@ -157,6 +193,10 @@ public final class IngestService implements AutoCloseable {
     /** Only a spool of an unknown format stops the node. After a failure of the disk, the next period tries again. */
     private void reconcileSpool() {
         try {
+            if (unconfirmedMetadata != null) {
+                startProvisionalSpool(unconfirmedMetadata);
+                return;
+            }
             MetadataView metadata = cluster.metadata().getView();
             isSourceRefused = sentinel.findRefusal().isPresent();
             if (metadata.isEnabled(FeatureLevel.LEVEL_2)
@@ -184,6 +224,17 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
+    /** A spool without streams would purge every segment, so it does not start. */
+    private void startProvisionalSpool(MetadataView metadata) {
+        if (running == null
+                && sentinel.findRefusal().isEmpty()
+                && SpoolPlacement.readFrom(metadata).hasMember(cluster.nodeId())
+                && !compileFilters(metadata).isEmpty()) {
+            earlierSegmentIds = Set.copyOf(directory.listSegments());
+            updateSpool(metadata);
+        }
+    }
+
     /** Creates the placement empty if there is none. Does nothing while an earlier update is in progress. */
     private void updatePlacement(UnaryOperator<SpoolPlacement> change) {
         if (metadataCall.isDone()) {
@@ -193,7 +244,7 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
-    private SpoolNode updateSpool(MetadataView metadata) {
+    private Map<StreamId, StreamFilter> compileFilters(MetadataView metadata) {
         Map<StreamId, StreamFilter> compiled = new TreeMap<>();
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
             for (StreamRules rules : stream.listRules()) {
@@ -202,7 +253,11 @@ public final class IngestService implements AutoCloseable {
                         .ifPresent(filter -> compiled.put(rules.id(), filter));
             }
         }
-        streamFilters = compiled;
+        return compiled;
+    }
+
+    private SpoolNode updateSpool(MetadataView metadata) {
+        streamFilters = compileFilters(metadata);
         SpoolNode current = running;
         if (current == null) {
             var spool = new Spool(directory);

@@ -35,6 +35,7 @@ import io.sentinelsync.sentinel.service.SentinelService;
 import io.sentinelsync.server.admin.AdminRouter;
 import io.sentinelsync.server.admin.AdminRoutes;
 import io.sentinelsync.server.admin.AdminServer;
+import io.sentinelsync.server.admin.StartupRoutes;
 import io.sentinelsync.server.config.NodeConfig;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.mongo.MongoSource;
@@ -47,9 +48,12 @@ import io.sentinelsync.stream.feed.FeedServer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,7 +98,7 @@ public final class ServiceNode implements AutoCloseable {
         RocksResources rocks = addService(new RocksResources(config.cacheBytes()));
         Rpc rpc = addService(Rpc.start(config.rpc()));
         rpc.exportMeters(meters);
-        ClusterNode member = addService(ClusterNode.start(config.cluster(), rpc, meters, onFatalError));
+        ClusterNode member = addService(ClusterNode.open(config.cluster(), rpc, meters));
         ClusterClient cluster = member.getClient();
         Metadata metadata = cluster.metadata();
         EventLog events = member.getEventLog();
@@ -107,6 +111,18 @@ public final class ServiceNode implements AutoCloseable {
                 Duration.ofMillis(200));
         addService(() -> compactionLimit.cancel(false));
         FeedClient feeds = addService(FeedClient.start(cluster, raftHost, meters, trace));
+        var storage = new StorageAdmin(cluster, feeds, config.storage());
+        var status = new StatusCollector(cluster, storage, unguardedSource, config.sourceRetention());
+        var provisionalSpool = new AtomicReference<@Nullable ProvisionalSpool>();
+        member.awaitMembership(onFatalError, () -> {
+            if (metadata.getClusterId() != 0) {
+                StartupRoutes.addRoutes(router, metadata, status);
+                if (config.cluster().roles().contains(Role.REPLICATOR)) {
+                    provisionalSpool.set(new ProvisionalSpool(config, member, meters, unguardedSource));
+                }
+            }
+        });
+        Optional.ofNullable(provisionalSpool.get()).ifPresent(ProvisionalSpool::close);
         SentinelService sentinel = addService(SentinelService.start(
                 cluster,
                 events,
@@ -175,8 +191,6 @@ public final class ServiceNode implements AutoCloseable {
         addService(metadata.subscribe(metadataView ->
                 NodeTombstone.findStopReason(metadataView, cluster.nodeId()).ifPresent(onFatalError)));
 
-        var storage = new StorageAdmin(cluster, feeds, config.storage());
-        var status = new StatusCollector(cluster, storage, unguardedSource, config.sourceRetention());
         addService(new HealthMonitor(cluster, events, meters, status));
         routes.addStatusRoutes(metadata, status, sentinel);
         routes.addRuleSetRoutes(

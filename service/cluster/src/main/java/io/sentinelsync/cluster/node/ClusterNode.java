@@ -92,16 +92,26 @@ public final class ClusterNode implements AutoCloseable {
      */
     public static ClusterNode start(
             ClusterSettings settings, Rpc rpc, MeterRegistry meters, Consumer<Throwable> onFatalError) {
-        var node = new ClusterNode(settings, rpc, meters);
+        ClusterNode node = open(settings, rpc, meters);
+        node.awaitMembership(onFatalError, () -> {});
+        return node;
+    }
+
+    /** The first half of {@link #start}. Until {@link #awaitMembership} returns, the node's metadata can be stale or empty. */
+    public static ClusterNode open(ClusterSettings settings, Rpc rpc, MeterRegistry meters) {
+        return new ClusterNode(settings, rpc, meters);
+    }
+
+    /** The second half of {@link #start}. Runs {@code onMissingQuorum} once, on this thread, if the first attempt times out. */
+    public void awaitMembership(Consumer<Throwable> onFatalError, Runnable onMissingQuorum) {
         try {
-            node.joinCluster();
+            joinCluster(onMissingQuorum);
         } catch (RuntimeException e) {
-            node.close();
+            close();
             throw e;
         }
-        Futures.logFailure(node.fatalError.thenAccept(onFatalError));
-        node.registerGauges();
-        return node;
+        Futures.logFailure(fatalError.thenAccept(onFatalError));
+        registerGauges();
     }
 
     public ClusterClient getClient() {
@@ -145,18 +155,25 @@ public final class ClusterNode implements AutoCloseable {
         raftHost.close();
     }
 
-    private void joinCluster() {
-        boolean registered = false;
-        while (!registered) {
-            try {
-                awaitResult(metadata.update(
-                        (view, changes) -> Membership.registerNode(settings, rpc.getAddress(), view, changes)));
-                registered = true;
-            } catch (ServiceException e) {
-                if (!ServiceException.hasCode(e, ClusterError.METADATA_UNAVAILABLE)
-                        || Thread.currentThread().isInterrupted()) {
-                    throw e;
-                }
+    /** Returns false if the metadata has no quorum. */
+    private boolean tryRegister() {
+        try {
+            awaitResult(metadata.update(
+                    (view, changes) -> Membership.registerNode(settings, rpc.getAddress(), view, changes)));
+            return true;
+        } catch (ServiceException e) {
+            if (!ServiceException.hasCode(e, ClusterError.METADATA_UNAVAILABLE)
+                    || Thread.currentThread().isInterrupted()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private void joinCluster(Runnable onMissingQuorum) {
+        for (boolean isFirstAttempt = true; !tryRegister(); isFirstAttempt = false) {
+            if (isFirstAttempt) {
+                onMissingQuorum.run();
             }
         }
         if (isRejoining) {

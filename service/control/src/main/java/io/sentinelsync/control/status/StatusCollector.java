@@ -223,9 +223,12 @@ public final class StatusCollector {
                 status.leader() == null ? null : status.tokenAgeMillis());
     }
 
-    private static NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {
+    private NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {
         String state;
-        if (report == null) {
+        if (report == null && !hasQuorum && node.id().equals(cluster.nodeId())) {
+            // This node reports only once it has joined.
+            state = NodeView.ISOLATED;
+        } else if (report == null) {
             state = node.failed() ? "failed" : "unreachable";
         } else if (node.lifecycle() != NodeLifecycle.ACTIVE) {
             state = node.lifecycle().name().toLowerCase(Locale.ROOT);

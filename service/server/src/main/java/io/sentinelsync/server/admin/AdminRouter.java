@@ -25,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,6 +100,7 @@ public final class AdminRouter {
     private final List<String> tokens;
     private final List<String> readOnlyTokens;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private final List<Route> startupRoutes = new CopyOnWriteArrayList<>();
     private volatile boolean isComplete;
 
     public AdminRouter(List<String> tokens, List<String> readOnlyTokens) {
@@ -109,6 +111,11 @@ public final class AdminRouter {
     /** Adds a route such as {@code "POST /admin/streams/:id/resnapshot"}. A result other than a {@link Response} is sent as JSON. */
     public void addRoute(String pattern, Function<AdminRequest, ?> handler) {
         routes.add(new Route(SEGMENTS.splitToList(pattern), false, handler));
+    }
+
+    /** Adds a route that answers until {@link #addRoute} replaces it. */
+    void addStartupRoute(String pattern, Function<AdminRequest, ?> handler) {
+        startupRoutes.add(new Route(SEGMENTS.splitToList(pattern), false, handler));
     }
 
     /** Adds a route that answers with an empty JSON object. */
@@ -165,8 +172,9 @@ public final class AdminRouter {
 
     private Object invokeRoute(String method, QueryStringDecoder uri, Access access, Bytes body) {
         List<String> path = SEGMENTS.splitToList(method + " " + uri.path());
-        Optional<Route> match =
-                routes.stream().filter(route -> route.matchesPath(path)).findFirst();
+        Optional<Route> match = Stream.concat(routes.stream(), startupRoutes.stream())
+                .filter(route -> route.matchesPath(path))
+                .findFirst();
         if (match.isEmpty() && !isComplete) {
             throw new ServiceException(ServerError.NODE_STARTING, "This node has not joined its cluster yet.");
         }

@@ -3,6 +3,7 @@ package io.sentinelsync.server.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import io.sentinelsync.admin.AdminMessages;
 import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
@@ -26,6 +27,9 @@ final class MetadataRestore {
     /** Exists only in exports. It is hexadecimal text, because JSON tools round 64-bit numbers. */
     private static final MetadataKey<String> EXPORTING_CLUSTER = new MetadataKey<>("exporting-cluster", String.class);
 
+    private static final MetadataKey<Boolean> EXPORTED_WITHOUT_QUORUM =
+            new MetadataKey<>(AdminMessages.EXPORTED_WITHOUT_QUORUM, Boolean.class);
+
     /** The epoch with which an earlier restore took over the source. */
     private static final MetadataKey<SentinelEpoch> RESTORED_EPOCH =
             new MetadataKey<>("restored-epoch", SentinelEpoch.class);
@@ -41,11 +45,19 @@ final class MetadataRestore {
     }
 
     Bytes createExport() {
-        MetadataView metadataView = metadata.readLatest()
-                .exceptionally(noQuorum -> metadata.getView())
-                .join();
+        return createExport(metadata);
+    }
+
+    /** Without a quorum, it exports the node's copy and marks the export. */
+    static Bytes createExport(Metadata metadata) {
         var changes = new MetadataChanges();
-        changes.put(EXPORTING_CLUSTER, clusterName);
+        MetadataView metadataView = metadata.readLatest()
+                .exceptionally(noQuorum -> {
+                    changes.put(EXPORTED_WITHOUT_QUORUM, true);
+                    return metadata.getView();
+                })
+                .join();
+        changes.put(EXPORTING_CLUSTER, Long.toHexString(metadata.getClusterId()));
         return MetadataBackup.exportMetadata(metadataView.applyChanges(metadataView.getVersion(), changes));
     }
 

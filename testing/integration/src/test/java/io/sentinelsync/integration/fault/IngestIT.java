@@ -3,10 +3,12 @@ package io.sentinelsync.integration.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
+import io.sentinelsync.admin.AdminMessages;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.simulator.SourceBehavior;
@@ -61,6 +63,35 @@ class IngestIT extends FaultClusterFixture {
         readers.forEach(cluster::killNode);
         writeBeyondRetention();
         startNodes(readers);
+
+        assertThat(confirmEdit().operationCount() - initial.operationCount())
+                .isEqualTo(noteCount - initialNoteCount + 1);
+        assertThat(countResnapshots()).isZero();
+    }
+
+    @Test
+    void readsSourceAndAnswersOperatorAfterRestartWithoutQuorum() {
+        Checkpoint initial = confirmEdit();
+        int initialNoteCount = noteCount;
+        NodeId survivor = listNodes().get(copierIndex);
+        List<NodeId> readers = listReaders();
+        cluster.getAdmin()
+                .waitForStatus(
+                        TIMEOUT,
+                        status -> !status.findValuesAsText("holdsPosition").contains("false"));
+
+        listNodes().forEach(cluster::killNode);
+        cluster.startNode(survivor);
+        cluster.getAdmin().waitForStatus(TIMEOUT, status -> status.toString().contains("NO_QUORUM"));
+        CompletableFuture<JsonNode> export = CompletableFuture.supplyAsync(cluster.getAdmin()::exportMetadata);
+        // The short retention truncates the log at once, so it must wait for the reader, which bumps once it is open.
+        long writeCount = simulator.getCounters().serviceWriteCount();
+        await().atMost(TIMEOUT).until(() -> simulator.getCounters().serviceWriteCount() > writeCount);
+        writeBeyondRetention();
+        assertThat(export.join().required("records").has(AdminMessages.EXPORTED_WITHOUT_QUORUM))
+                .isTrue();
+        readers.forEach(cluster::startNode);
+        cluster.waitUntilJoined(listNodes());
 
         assertThat(confirmEdit().operationCount() - initial.operationCount())
                 .isEqualTo(noteCount - initialNoteCount + 1);

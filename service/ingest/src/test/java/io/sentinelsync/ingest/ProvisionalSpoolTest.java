@@ -1,0 +1,173 @@
+package io.sentinelsync.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.SpoolPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.ingest.protocol.SpoolMethods;
+import io.sentinelsync.ingest.protocol.SpoolSettings;
+import io.sentinelsync.ingest.spool.SegmentRecorder;
+import io.sentinelsync.ingest.spool.Spool;
+import io.sentinelsync.ingest.spool.SpoolDirectory;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.rpc.RpcError;
+import io.sentinelsync.rpc.RpcSettings;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The service on a copy of the metadata that can be stale. Closing it awaits its first reconciliation. */
+class ProvisionalSpoolTest {
+    private static final NodeId NODE_ID = new NodeId("node-1");
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final FakeMetadata metadata = new FakeMetadata();
+    private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    private volatile boolean hasStartedSpool;
+    private Optional<ServiceException> refusal = Optional.empty();
+    private SpoolDirectory directory;
+    private List<Long> initialSegmentIds;
+
+    @AutoClose
+    private final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
+
+    @TempDir
+    Path path;
+
+    @BeforeEach
+    void recordInitialSegment() {
+        meters.config().onMeterAdded(meter -> hasStartedSpool = true);
+        directory = new SpoolDirectory(path);
+        recordSegment(1);
+        initialSegmentIds = directory.listSegments();
+        assertThat(initialSegmentIds).isNotEmpty();
+    }
+
+    @Test
+    void keepsSegmentsAndMetadataIfTheCopyPlacesNoSpoolHere() {
+        addStream();
+        long version = metadata.getView().getVersion();
+
+        startService().close();
+
+        assertNothingStarted();
+        assertThat(metadata.getView().getVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void startsNoSpoolIfTheCopyHasNoStream() {
+        placeSpool();
+
+        startService().close();
+
+        assertNothingStarted();
+    }
+
+    @Test
+    void startsNoSpoolBeforeTheSentinelIsVerified() {
+        addStream();
+        placeSpool();
+        refusal = Optional.of(new ServiceException(RpcError.RPC_UNAVAILABLE, "The sentinel is not verified."));
+
+        startService().close();
+
+        assertNothingStarted();
+    }
+
+    @Test
+    void answersNoRequestAndDeletesOnlyItsOwnSegmentsAfterwards() {
+        addStream();
+        placeSpool();
+
+        IngestService service = startService();
+        assertThatThrownBy(() -> rpc.call(rpc.getAddress(), SpoolMethods.GET_STATUS, true, TIMEOUT)
+                        .join())
+                .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE));
+        service.close();
+        assertThat(hasStartedSpool).isTrue();
+        recordSegment(100);
+        service.deleteProvisionalSegments();
+
+        assertThat(directory.listSegments()).containsExactlyInAnyOrderElementsOf(initialSegmentIds);
+    }
+
+    private void assertNothingStarted() {
+        assertThat(hasStartedSpool).isFalse();
+        assertThat(directory.listSegments()).containsExactlyInAnyOrderElementsOf(initialSegmentIds);
+    }
+
+    private IngestService startService() {
+        Source source = Reflection.newProxy(Source.class, (proxy, method, arguments) -> {
+            throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has no source.");
+        });
+        return new IngestService(
+                new ClusterClient(NODE_ID, rpc, metadata, nodeId -> true),
+                (code, streamId, message) -> {},
+                meters,
+                new TraceLog(),
+                failure -> {},
+                source,
+                Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> refusal),
+                IngestSettings.createDefault(path, "app"),
+                new SpoolSettings(TIMEOUT, TIMEOUT, TIMEOUT, 1 << 20, SpoolSettings.SEGMENT_BYTES),
+                metadata.getView());
+    }
+
+    private void addStream() {
+        var id = new StreamId(1L << 44);
+        String rules = "{config: {edition: 3}, streams: {s: {query: 'SELECT _id AS id FROM jobs'}}}";
+        metadata.update((view, changes) ->
+                changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "north", 1, rules, false)));
+    }
+
+    private void placeSpool() {
+        metadata.update((view, changes) -> changes.put(
+                SpoolPlacement.KEY, new SpoolPlacement(List.of(new Member(NODE_ID, rpc.getAddress())), List.of())));
+    }
+
+    private void recordSegment(long firstCounter) {
+        var spool = new Spool(directory);
+        var recorder = new SegmentRecorder(
+                spool,
+                CollectionFilter.of(Set.of("jobs"), Set.of()),
+                null,
+                SpoolSettings.SEGMENT_BYTES,
+                new Random(firstCounter));
+        recorder.recordEvents(
+                LongStream.range(firstCounter, firstCounter + 20)
+                        .<ChangeEvent>mapToObj(counter -> new ChangeEvent.SentinelChange(
+                                new ResumeToken(Bytes.fromUtf8("token-" + counter)),
+                                new SentinelDocument(1, counter, counter, List.of(), List.of()).toBytes()))
+                        .toList(),
+                0);
+        recorder.closeRecorder();
+        spool.flushSegments();
+    }
+}
