@@ -23,9 +23,20 @@ public interface SentinelClient {
 
     /**
      * Fails, and makes every stream wait for an operator, if the source has lost most documents of {@code streamId} since the
-     * sentinel was found missing. A stream calls it before it lifts a fence, which it reaches at the end of its re-snapshot.
+     * sentinel's repair began. A stream calls it before it lifts a fence, and before it publishes a re-snapshot above one.
+     * The result is the number of further documents that the stream may lose before it must repeat the call.
      */
-    default CompletableFuture<?> checkDataLoss(StreamId streamId) {
+    default CompletableFuture<Long> checkDataLoss(StreamId streamId) {
+        return CompletableFuture.completedFuture(Long.MAX_VALUE);
+    }
+
+    /** Returns whether {@code streamId} must not scan yet, because {@link #checkDataLoss} needs its earlier row counts. */
+    default boolean isBaselinePending(StreamId streamId) {
+        return false;
+    }
+
+    /** Maintains the counts for {@link #checkDataLoss}. A leader calls it periodically with its last committed checkpoint. */
+    default CompletableFuture<?> updateBaseline(StreamId streamId, long checkpointId) {
         return CompletableFuture.allOf();
     }
 

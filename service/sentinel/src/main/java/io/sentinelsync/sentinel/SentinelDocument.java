@@ -63,10 +63,15 @@ public record SentinelDocument(
             long expectedCounter = -readInteger(document, SentinelStore.COMPLEMENT_FIELD);
             checkArgument(
                     counter == expectedCounter, "counter=%s was overwritten; expected %s", counter, expectedCounter);
+            long offset = document.containsKey(OFFSET_FIELD) ? readPositiveInteger(document, OFFSET_FIELD) : 0;
+            checkArgument(
+                    offset == 0 || offset <= CheckpointIds.MAX_COUNTER - counter,
+                    "offset=%s exceeds the range of checkpoint IDs",
+                    offset);
             return new SentinelDocument(
                     epoch,
                     counter,
-                    document.containsKey(OFFSET_FIELD) ? readPositiveInteger(document, OFFSET_FIELD) : 0,
+                    offset,
                     readInteger(document, "nonce"),
                     readList(document, "barriers", SentinelDocument::readBarrier),
                     readList(document, "requests", SentinelDocument::readRequest));

@@ -324,7 +324,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     private static StreamEvent replaceScope(StreamEvent event) {
         return event instanceof StreamEvent.Discontinuity discontinuity
                         && !discontinuity.collections().isEmpty()
-                ? new StreamEvent.Discontinuity(discontinuity.reason(), List.of("other"))
+                ? new StreamEvent.Discontinuity(discontinuity.reason(), List.of("other"), false)
                 : event;
     }
 

@@ -16,6 +16,7 @@ import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -272,6 +273,12 @@ final class ModelSource {
     /** Reports a discontinuity of the whole database. */
     void invalidateStreams() {
         appendCommit().dataEvent = new ChangeEvent.Discontinuity("The change stream was invalidated.", List.of());
+    }
+
+    /** Reports a drop of the sentinel's collection, which a restore has undone before the next write. */
+    void reportSentinelDrop() {
+        appendCommit().dataEvent =
+                new ChangeEvent.Discontinuity("A collection was dropped.", List.of(SentinelStore.COLLECTION));
     }
 
     Commit writeSentinel(Bytes sentinel) {

@@ -45,6 +45,15 @@ class ScopedSnapshotTest extends ScenarioTestBase {
                 .allMatch(entry -> entry.progress().position() != null);
     }
 
+    /** Only the repair of an epoch checks whether the restore has brought back the documents too. */
+    @Test
+    void endsEpochWhenSentinelIsDroppedAndRestoredWithSameCounter() {
+        source.reportSentinelDrop();
+
+        assertResnapshotsOnce(CHANGE_STREAM_INVALIDATED);
+        assertThat(simulation.metadata.getLatestEpoch().epoch()).isEqualTo(2);
+    }
+
     @Test
     void scansOnlyCollectionThatPollFindsReplaced() {
         simulation.moveCollectionSilently(VANS, PARTS);

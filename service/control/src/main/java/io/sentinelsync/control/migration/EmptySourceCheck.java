@@ -1,8 +1,10 @@
 package io.sentinelsync.control.migration;
 
+import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
@@ -10,14 +12,17 @@ import io.sentinelsync.sentinel.service.DataLossCheck;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.Source;
-import java.util.LinkedHashMap;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongBiFunction;
 
 /** Compares what each stream has replicated with what its collections hold now. */
 public final class EmptySourceCheck implements DataLossCheck {
+    /** The documents of one collection that every check reads. */
+    private static final long MAX_QUICK_COUNT = 10_000;
+
     private final ClusterClient cluster;
     private final Source source;
 
@@ -26,49 +31,53 @@ public final class EmptySourceCheck implements DataLossCheck {
         this.source = source;
     }
 
-    /** A stream that cannot be compared, for example because it has no leader yet, fails the check unless another has its rows. */
     @Override
-    public Map<StreamId, Long> countReplicatedDocuments() {
+    public List<StreamId> listStreams() {
         MetadataView metadata = cluster.metadata().getView();
-        Map<StreamId, Long> counts = new LinkedHashMap<>();
-        RuntimeException failure = null;
-        for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
-            try {
-                if (StreamLoss.readFrom(metadata, stream.id()) != StreamLoss.LOG) {
-                    counts.put(stream.id(), countReplicatedDocuments(stream));
-                }
-            } catch (RuntimeException e) {
-                failure = e;
-            }
-        }
-        counts.values().removeIf(count -> count == 0);
-        if (failure != null && counts.isEmpty()) {
-            throw failure;
-        }
-        return counts;
+        return metadata.list(StreamRecord.TABLE).stream()
+                .map(StreamRecord::id)
+                .filter(streamId -> StreamLoss.readFrom(metadata, streamId) != StreamLoss.LOG)
+                .toList();
+    }
+
+    /** One document can have rows in several tables, so only the largest table gives a lower bound. */
+    @Override
+    public long countReplicatedDocuments(StreamId streamId) {
+        return new ReplicatorClient(cluster)
+                .estimateRowCounts(streamId).join().values().stream()
+                        .max(Long::compare)
+                        .orElse(0L);
     }
 
     @Override
-    public Optional<String> findDataLoss(Map<StreamId, Long> documentCounts) {
-        for (StreamRecord stream : cluster.metadata().getView().list(StreamRecord.TABLE)) {
-            long replicatedCount = documentCounts.getOrDefault(stream.id(), 0L);
-            long sourceCount = replicatedCount == 0 ? 0 : countSourceDocuments(stream);
-            if (2 * sourceCount < replicatedCount) {
-                return Optional.of("ruleSet=%s had replicated at least %d documents, and its collections held %d."
-                        .formatted(stream.ruleSet(), replicatedCount, sourceCount));
-            }
+    public long countSourceDocuments(StreamId streamId, long maxCount) {
+        List<String> collections = listCollections(streamId);
+        long count = sumCounts(collections, maxCount, this::estimateCount);
+        if (!DataLossCheck.isDataLost(maxCount, count) || count < MAX_QUICK_COUNT) {
+            return count;
         }
-        return Optional.empty();
+        try {
+            return sumCounts(collections, maxCount, source::countDocuments);
+        } catch (SourceException e) {
+            if (ServiceException.hasCode(e, SourceError.SOURCE_TIMEOUT)) {
+                // The collections may be too large for any count. An operator can end a hold, but not a failing check.
+                return count;
+            }
+            throw e;
+        }
     }
 
+    /** During a change in place, the index still has the rows of the earlier revisions. */
     @Override
     public List<String> listCollections(StreamId streamId) {
-        return cluster.metadata()
-                .getView()
-                .get(StreamRecord.TABLE.getKey(streamId))
-                .map(stream -> stream.compileRules(stream.getLatestRules(), SyncRules.ANY_DATABASE))
-                .map(rules -> listNames(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())))
-                .orElse(List.of());
+        return cluster.metadata().getView().get(StreamRecord.TABLE.getKey(streamId)).stream()
+                .flatMap(stream ->
+                        stream.listRules().stream().map(rules -> stream.compileRules(rules, SyncRules.ANY_DATABASE)))
+                .flatMap(rules ->
+                        listNames(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))
+                                .stream())
+                .distinct()
+                .toList();
     }
 
     @Override
@@ -77,18 +86,31 @@ public final class EmptySourceCheck implements DataLossCheck {
         return collections.stream().filter(name -> !existing.contains(name)).toList();
     }
 
-    /** One document can have rows in several tables, so only the largest table gives a lower bound. */
-    private long countReplicatedDocuments(StreamRecord stream) {
-        return new ReplicatorClient(cluster)
-                .estimateRowCounts(stream.id()).join().values().stream()
-                        .max(Long::compare)
-                        .orElse(0L);
+    private static long sumCounts(
+            List<String> collections, long maxCount, ToLongBiFunction<String, Long> countFunction) {
+        long count = 0;
+        for (String collection : collections) {
+            if (count < maxCount) {
+                count += countFunction.applyAsLong(collection, maxCount - count);
+            }
+        }
+        return count;
     }
 
-    private long countSourceDocuments(StreamRecord stream) {
-        return listCollections(stream.id()).stream()
-                .mapToLong(source::estimateDocumentCount)
-                .sum();
+    /** After a crash of MongoDB the statistics can be too high or too low, so the first documents are counted. */
+    private long estimateCount(String collection, long maxCount) {
+        long estimatedCount = readStatistics(collection);
+        long exactCount = source.countDocuments(collection, Math.min(maxCount, MAX_QUICK_COUNT));
+        return exactCount < MAX_QUICK_COUNT ? exactCount : Longs.constrainToRange(estimatedCount, exactCount, maxCount);
+    }
+
+    /** Returns 0 after a failure, because the statistics only save a count, and no repair may wait for them. */
+    private long readStatistics(String collection) {
+        try {
+            return source.estimateDocumentCount(collection);
+        } catch (SourceException e) {
+            return 0;
+        }
     }
 
     private List<String> listNames(CollectionFilter filter) {

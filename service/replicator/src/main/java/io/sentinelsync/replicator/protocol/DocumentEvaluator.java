@@ -18,6 +18,7 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.stream.RowKey;
 import io.sentinelsync.stream.compression.RowCompressor;
 import java.util.ArrayList;
@@ -89,7 +90,9 @@ public final class DocumentEvaluator {
                 evaluated.add(parseSentinel(change));
             } else if (event instanceof ChangeEvent.Discontinuity discontinuity) {
                 evaluated.add(new StreamEvent.Discontinuity(
-                        discontinuity.reason(), discontinuity.endsCursor() ? List.of() : discontinuity.collections()));
+                        discontinuity.reason(),
+                        discontinuity.endsCursor() ? List.of() : discontinuity.collections(),
+                        discontinuity.collections().contains(SentinelStore.COLLECTION)));
             } else {
                 evaluated.add(new StreamEvent.Reopened());
             }

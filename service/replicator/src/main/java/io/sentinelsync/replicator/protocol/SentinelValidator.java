@@ -54,7 +54,8 @@ final class SentinelValidator {
                         : (SentinelVerdict.Damaged) verdict);
     }
 
-    private Reason reportDamage(SentinelVerdict.Damaged damage) {
+    /** No later event of the damaged epoch is valid. */
+    Reason reportDamage(SentinelVerdict.Damaged damage) {
         lastDamage = damage;
         effects.reportDamage(damage.epoch(), damage.reason());
         return Reason.of(ReplicatorError.SENTINEL_DAMAGED, damage.reason());

@@ -48,6 +48,8 @@ final class Sequencer {
     private long changeCount;
     private long operationCount;
     private long rejectedDocumentCount;
+    private long scanStartCount;
+    private long documentCountChange;
 
     Sequencer(String ruleSet, StreamProgress logged, IndexOverlay index) {
         this.ruleSet = ruleSet;
@@ -149,6 +151,7 @@ final class Sequencer {
 
     /** Stops publishing. A checkpoint that is not yet logged is withdrawn, because it may follow an unreported drop. */
     void beginSnapshot() {
+        scanStartCount++;
         if (state == StreamState.STREAMING) {
             state = StreamState.RESNAPSHOTTING;
         }
@@ -210,6 +213,16 @@ final class Sequencer {
         return state;
     }
 
+    /** Returns how often this instance has begun, widened or restarted a snapshot. */
+    long getScanStartCount() {
+        return scanStartCount;
+    }
+
+    /** Returns the documents that this instance has added to the index, minus those that it has removed. */
+    long getDocumentCountChange() {
+        return documentCountChange;
+    }
+
     long getPendingBytes() {
         return pendingBytes;
     }
@@ -240,6 +253,7 @@ final class Sequencer {
             return;
         }
         addIndexChange(new IndexChange(indexKey, current));
+        documentCountChange += (current == null ? 0 : 1) - (previous == null ? 0 : 1);
         boolean wasRejected = IndexRecords.isRejection(previous);
         boolean isRejected = IndexRecords.isRejection(current);
         if (wasRejected || isRejected) {

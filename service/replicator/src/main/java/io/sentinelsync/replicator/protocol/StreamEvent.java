@@ -21,8 +21,9 @@ public sealed interface StreamEvent
      * The source changed documents without describing the changes.
      *
      * @param collections those that changed; empty if the stream's position is lost too
+     * @param removesSentinel whether the sentinel's collection was dropped or renamed
      */
-    record Discontinuity(String reason, List<String> collections) implements StreamEvent {
+    record Discontinuity(String reason, List<String> collections, boolean removesSentinel) implements StreamEvent {
         /** Returns what the event adds to the position's digest. The wording of {@code reason} can differ by release. */
         long computeHash() {
             return new BinaryWriter().writeStrings(collections).toBytes().computeHash();

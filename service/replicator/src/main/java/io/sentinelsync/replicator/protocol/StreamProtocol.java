@@ -17,7 +17,9 @@ import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -42,6 +44,7 @@ public final class StreamProtocol {
     public static final Reason RETIREMENT =
             Reason.of(ReplicatorError.STREAM_RETIRED, "The stream is sealed and publishes no more checkpoints.");
 
+    private final StreamId streamId;
     private final StreamEffects effects;
     private final IndexOverlay index;
     private final Sequencer sequencer;
@@ -51,6 +54,7 @@ public final class StreamProtocol {
     private final SourceContact contact;
     private final BarrierScheduler barriers;
     private final FenceTracker fences;
+    private final DataLossGate dataLossGate;
     private final EntryAppender entries;
     private final SnapshotScanner scanner;
     private final SnapshotTransitions snapshots;
@@ -59,6 +63,7 @@ public final class StreamProtocol {
     private long checkpointLowerBound;
     private long ruleSetCounter;
     private long currentEpoch;
+    private boolean hasEpochChanged;
     private boolean hasPublishedOwnBarrier;
     private @Nullable Reason suspension;
     private boolean areScansPaused;
@@ -76,6 +81,7 @@ public final class StreamProtocol {
             RandomGenerator random,
             StreamEffects effects,
             long nowNanos) {
+        this.streamId = streamId;
         this.effects = effects;
         this.limits = limits;
         long stallTimeoutNanos = settings.stallTimeout().toNanos();
@@ -91,6 +97,7 @@ public final class StreamProtocol {
         contact = new SourceContact(stallTimeoutNanos, nowNanos);
         barriers = new BarrierScheduler(streamId, random, effects);
         fences = new FenceTracker(streamId, barriers);
+        dataLossGate = new DataLossGate(sequencer);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
         entries = new EntryAppender(settings, sequencer, position, scanner, log, effects, () -> this.limits, nowNanos);
         snapshots = new SnapshotTransitions(sequencer, scanner, position, cursor, barriers, log, effects, entries);
@@ -253,6 +260,7 @@ public final class StreamProtocol {
 
     /** Reports the sentinel's epoch in the metadata. A position in an earlier one always ends in a re-snapshot. */
     public void observeEpoch(long epoch) {
+        hasEpochChanged |= epoch != currentEpoch;
         currentEpoch = epoch;
     }
 
@@ -298,6 +306,10 @@ public final class StreamProtocol {
         return fences.getFenceToLift();
     }
 
+    public DataLossGate getDataLossGate() {
+        return dataLossGate;
+    }
+
     /** Returns whether a snapshot is in progress that has another cause than new rules. */
     public boolean isRepairingLoss() {
         return !snapshots.hasLostNothing();
@@ -337,6 +349,11 @@ public final class StreamProtocol {
 
     private void handleDiscontinuity(StreamEvent.Discontinuity event, long nowNanos) {
         var cause = new ServiceException(ReplicatorError.CHANGE_STREAM_INVALIDATED, event.reason());
+        SentinelId last = position.getLastSentinel();
+        if (event.removesSentinel() && last != null) {
+            // A restore can bring back the same counter before any bump, and only a repair checks for lost data.
+            validator.reportDamage(new SentinelVerdict.Damaged(last.epoch(), event.reason()));
+        }
         if (event.collections().isEmpty()) {
             handleLostPosition(cause, nowNanos);
             return;
@@ -390,7 +407,7 @@ public final class StreamProtocol {
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
         if (!areCheckpointsPaused
                 && scanner.allowsCheckpoint(nowNanos)
-                && fences.admitCheckpoint(event.knownEpoch(), sentinel.getCheckpointCounter(), nowNanos)
+                && admitCheckpoint(event.knownEpoch(), sentinel.getCheckpointCounter(), nowNanos)
                 && sequencer.createCheckpoint(checkpointLowerBound)) {
             boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
             if (isFirstOfTerm) {
@@ -415,6 +432,13 @@ public final class StreamProtocol {
         }
         mergeChunks(nowNanos);
         startReads(sentinel, nowNanos);
+    }
+
+    /** Asks both gates, so that one check for lost data serves the publication and the lift of the fence. */
+    private boolean admitCheckpoint(SentinelEpoch known, long counter, long nowNanos) {
+        boolean isChecked =
+                dataLossGate.admitCheckpoint(known.findFence(streamId).orElse(null));
+        return fences.admitCheckpoint(known, counter, nowNanos) && isChecked;
     }
 
     private void startReads(SentinelDocument sentinel, long nowNanos) {
@@ -492,6 +516,11 @@ public final class StreamProtocol {
         if (suspension != null) {
             cursor.closeCursor(nowNanos);
         } else {
+            if (hasEpochChanged) {
+                // No event can arrive before the repair has checked for lost data and written the sentinel.
+                hasEpochChanged = false;
+                contact.recordEvent(nowNanos);
+            }
             SentinelId last = position.getLastSentinel();
             if (last != null && last.epoch() < currentEpoch && contact.isSilent(nowNanos)) {
                 // The token can be another server's, for which the source accepts a cursor that delivers nothing.

@@ -23,6 +23,7 @@ import io.sentinelsync.replicator.leader.StreamLeader;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StorageLag;
 import io.sentinelsync.replicator.log.StorageStallDetector;
+import io.sentinelsync.replicator.protocol.DataLossGate;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.service.ReplicatorRpc.MemberProbe;
@@ -83,6 +84,7 @@ final class LeaderTerm implements AutoCloseable {
     private CompletableFuture<?> handover = CompletableFuture.allOf();
     private CompletableFuture<Boolean> lowerBoundUpdate = CompletableFuture.completedFuture(false);
     private CompletableFuture<?> fenceLift = CompletableFuture.allOf();
+    private CompletableFuture<?> baselineUpdate = CompletableFuture.allOf();
     private CompletableFuture<?> ruleSetProbe = CompletableFuture.allOf();
 
     LeaderTerm(
@@ -220,7 +222,13 @@ final class LeaderTerm implements AutoCloseable {
         boolean shouldSeal = isSealRequested && prepareSeal(metadata);
         boolean isPaused = !isSealRequested && PausedStreams.isPaused(metadata, stream.id());
         StorageLag storageLag = member.measureStorageLag();
-        boolean areScansPaused = storageLag.pausesScans() || member.isRetentionExhausted();
+        boolean areScansPaused = storageLag.pausesScans()
+                || member.isRetentionExhausted()
+                || context.sentinel().isBaselinePending(stream.id());
+        if (baselineUpdate.isDone()) {
+            baselineUpdate = context.sentinel()
+                    .updateBaseline(stream.id(), member.getState().head().checkpointId());
+        }
         if (!isViewStale) {
             storageStall = storageStalls.findStall(
                     storageLag, member.getState().head().hasIncompleteSnapshot(), System.nanoTime());
@@ -245,13 +253,32 @@ final class LeaderTerm implements AutoCloseable {
             }
             isRepairingLoss = protocol.isRepairingLoss();
             requireNonNull(eventAuditor).advanceAudit(protocol.getCommittedProgress());
-            StreamFence fence = protocol.getFenceToLift();
-            if (fence != null && !isSealRequested && fenceLift.isDone()) {
-                fenceLift = context.sentinel()
-                        .checkDataLoss(stream.id())
-                        .thenCompose(unused -> CheckpointBounds.liftFence(cluster.metadata(), fence));
+            if (!isSealRequested && fenceLift.isDone()) {
+                fenceLift = unblockPublication(
+                        current, protocol.getDataLossGate().getDueCheck(), protocol.getFenceToLift());
             }
         });
+    }
+
+    /** Checks for lost data if the stream awaits {@code check} or the lift of {@code fence}, and then grants both. */
+    private CompletableFuture<?> unblockPublication(
+            StreamLeader current, DataLossGate.@Nullable Check check, @Nullable StreamFence fence) {
+        if (check == null && fence == null) {
+            return CompletableFuture.allOf();
+        }
+        CompletableFuture<?> checked = context.sentinel()
+                .checkDataLoss(stream.id())
+                .thenAcceptAsync(
+                        spareCount -> {
+                            if (check != null) {
+                                current.callProtocol((protocol, nowNanos) ->
+                                        protocol.getDataLossGate().recordPassedCheck(check, spareCount));
+                            }
+                        },
+                        executor);
+        return fence == null
+                ? checked
+                : checked.thenCompose(unused -> CheckpointBounds.liftFence(cluster.metadata(), fence));
     }
 
     /**

@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.index.IndexRecords;
@@ -11,6 +12,7 @@ import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class SequencerTest {
     private static final Stamp.CheckpointRequest REQUEST = new Stamp.CheckpointRequest("default", 1, 2);
+    private static final StreamFence LIFTED_FENCE = new StreamFence(new StreamId(1), 100, 1, true);
     private static final IndexReader EMPTY_INDEX = new IndexReader() {
         @Override
         public Bytes readValue(Bytes key) {
@@ -84,6 +87,49 @@ class SequencerTest {
         sequencer.applyChange(createDocument(content, "first", "second", "third"));
 
         assertThat(sequencer.finishEntry(0, null).encode().length()).isLessThan(2 * content.length());
+    }
+
+    @Test
+    void repeatsDataLossCheckAfterDropBeforePublication() {
+        DataLossGate gate = passDataLossCheck(100);
+
+        sequencer.beginSnapshot();
+
+        assertThat(gate.admitCheckpoint(LIFTED_FENCE)).isFalse();
+        gate.recordPassedCheck(gate.getDueCheck(), 100);
+        assertThat(gate.admitCheckpoint(LIFTED_FENCE)).isTrue();
+    }
+
+    @Test
+    void repeatsDataLossCheckAfterMoreDeletionsThanItCovers() {
+        sequencer.applyChange(createDocument("content", "bucket"));
+        DataLossGate gate = passDataLossCheck(0);
+
+        sequencer.applyChange(new EvaluatedDocument("orders", Bytes.fromUtf8("key"), List.of(), null, 1));
+
+        assertThat(gate.admitCheckpoint(LIFTED_FENCE)).isFalse();
+    }
+
+    @Test
+    void needsNoDataLossCheckAfterFirstCheckpointAboveFence() {
+        DataLossGate gate = passDataLossCheck(0);
+        sequencer.createCheckpoint(0);
+        sequencer.finishEntry(0, null);
+
+        sequencer.beginSnapshot();
+
+        assertThat(gate.admitCheckpoint(LIFTED_FENCE)).isTrue();
+    }
+
+    /** The gate of a new leader requires a check although the previous leader has lifted the fence. */
+    private DataLossGate passDataLossCheck(long spareDocumentCount) {
+        var gate = new DataLossGate(sequencer);
+        sequencer.beginSnapshot();
+        observeSentinel(LIFTED_FENCE.ceiling() + 1);
+        assertThat(gate.admitCheckpoint(LIFTED_FENCE)).isFalse();
+        gate.recordPassedCheck(gate.getDueCheck(), spareDocumentCount);
+        assertThat(gate.admitCheckpoint(LIFTED_FENCE)).isTrue();
+        return gate;
     }
 
     private static int computeBucketChecksum(String... contents) {

@@ -29,7 +29,6 @@ import io.sentinelsync.stream.feed.StorageProgress;
 import java.lang.reflect.InvocationTargetException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -85,7 +84,7 @@ final class ReplicatorNode implements AutoCloseable {
                 trace,
                 interruptibleSource,
                 new SourceAddress(List.of("source"), settings.database()),
-                counts -> Optional.empty(),
+                (streamId, maxCount) -> maxCount,
                 SentinelSettings.createDefault());
         ingest = new IngestService(
                 cluster,

@@ -3,6 +3,7 @@ package io.sentinelsync.sentinel.protocol;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.sentinelsync.sentinel.Stamp;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public final class BumpScheduler {
     private Map<Stamp, Long> pending = new LinkedHashMap<>();
     private Map<Stamp, Long> inFlight = new LinkedHashMap<>();
     private long lastSequence;
+    private boolean hasLastBumpFailed;
     private OptionalLong lastStartNanos = OptionalLong.empty();
 
     public BumpScheduler(Duration minInterval, int maxStampsPerBump) {
@@ -81,14 +83,26 @@ public final class BumpScheduler {
 
     /** Records the source's acknowledgement. Returns the sequence number through which all stamps are written. */
     public long completeBump() {
+        hasLastBumpFailed = false;
         inFlight.clear();
         return pending.isEmpty() ? lastSequence : pending.values().iterator().next() - 1;
     }
 
-    /** Returns the stamps in flight to the front of the queue. */
-    public void failBump() {
+    /**
+     * Returns the stamps in flight to the front of the queue. If the previous bump failed too and they do not fit into one
+     * bump with the pending ones, it discards them instead and returns true. A source can apply every bump and acknowledge
+     * none, so further retries would starve all later stamps.
+     */
+    public boolean failBump() {
+        boolean isDiscarded = hasLastBumpFailed
+                && Sets.union(pending.keySet(), inFlight.keySet()).size() > maxStampsPerBump;
+        hasLastBumpFailed = true;
+        if (isDiscarded) {
+            inFlight.clear();
+        }
         pending.forEach(inFlight::putIfAbsent);
         pending = inFlight;
         inFlight = new LinkedHashMap<>();
+        return isDiscarded;
     }
 }

@@ -2,14 +2,21 @@ package io.sentinelsync.sentinel.service;
 
 import io.sentinelsync.core.StreamId;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 
 /** Predicts the effect of a re-snapshot of every stream. */
 public interface DataLossCheck {
-    /** Returns a lower bound for each stream that has replicated any document. Blocks, and fails while that is unknown. */
-    default Map<StreamId, Long> countReplicatedDocuments() {
-        return Map.of();
+    static boolean isDataLost(long replicatedCount, long sourceCount) {
+        return 2 * sourceCount < replicatedCount;
+    }
+
+    /** Returns the streams that have a log. */
+    default List<StreamId> listStreams() {
+        return List.of();
+    }
+
+    /** Returns a lower bound. Blocks, and fails while that is unknown, for example because the stream has no leader. */
+    default long countReplicatedDocuments(StreamId streamId) {
+        return 0;
     }
 
     /** Returns the source's collections that {@code streamId} replicates. Blocks, and fails with the source. */
@@ -22,6 +29,6 @@ public interface DataLossCheck {
         return List.of();
     }
 
-    /** Returns a sentence with the counts if the source lacks most of a stream's {@code documentCounts}. Blocks, and fails with the source. */
-    Optional<String> findDataLoss(Map<StreamId, Long> documentCounts);
+    /** Counts the documents in the collections of {@code streamId}, up to {@code maxCount}. Blocks, and fails with the source. */
+    long countSourceDocuments(StreamId streamId, long maxCount);
 }

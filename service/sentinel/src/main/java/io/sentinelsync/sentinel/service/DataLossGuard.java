@@ -1,35 +1,44 @@
 package io.sentinelsync.sentinel.service;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Makes a re-snapshot that a missing sentinel causes wait for an operator if it would remove most rows. A script can drop
+ * Makes a re-snapshot that a repair of the sentinel causes wait for an operator if it would remove most rows. A script can drop
  * the collections after the sentinel, so each stream is checked twice: before the repair, and again before it publishes
  * the re-snapshot. A fence makes the stream ask for the second check. That check can run between two of the
  * script's drops, when most documents still exist, so one collection that has disappeared since the first check fails it too.
  * Thread-safe.
  */
 final class DataLossGuard {
-    /** What each stream had replicated when the sentinel was found missing, by stream ID, until its second check. */
+    /** What each stream had replicated before the repair, by stream ID, until it has published its re-snapshot. */
     record Baseline(
             Map<String, Long> documentCounts,
             @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<String>> collections) {
@@ -44,17 +53,41 @@ final class DataLossGuard {
             return metadataView.get(KEY).orElse(new Baseline(Map.of(), Map.of()));
         }
 
-        Baseline removeStream(String key) {
-            return new Baseline(Maps.filterKeys(documentCounts, other -> !other.equals(key)), collections);
+        /** Returns 0 if {@code streamId} has no baseline. */
+        long getCount(StreamId streamId) {
+            return documentCounts.getOrDefault(streamId.toString(), 0L);
+        }
+
+        /** A {@code count} of 0 removes the stream. */
+        Baseline withCount(StreamId streamId, long count) {
+            Map<String, Long> updated = new HashMap<>(documentCounts);
+            updated.put(streamId.toString(), count);
+            return new Baseline(Maps.filterValues(updated, value -> value != 0), collections);
         }
     }
+
+    /** The baseline of a stream that did not answer. Its next leader scans nothing until it has stored the count. */
+    private static final long UNKNOWN_COUNT = -1;
+
+    /** A source that lacks documents and gains more than this part of the baseline per sample is being restored. */
+    private static final double MIN_RESTORE_GROWTH = 0.001;
+
+    static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+    private record Sample(long epoch, long sourceCount, long nanos) {}
 
     private final Metadata metadata;
     private final EventLog eventLog;
     private final SourceAddress address;
     private final DataLossCheck check;
+    private final Ticker ticker;
+    private final Map<StreamId, Sample> samples = new ConcurrentHashMap<>();
 
-    DataLossGuard(Metadata metadata, EventLog eventLog, SourceAddress address, DataLossCheck check) {
+    /** The last epoch for which this node has completed {@link #prepareRepair}. */
+    private volatile long preparedEpoch;
+
+    DataLossGuard(Metadata metadata, EventLog eventLog, SourceAddress address, DataLossCheck check, Ticker ticker) {
+        this.ticker = ticker;
         this.metadata = metadata;
         this.eventLog = eventLog;
         this.address = address;
@@ -66,59 +99,179 @@ final class DataLossGuard {
                 .map(this::createHoldError);
     }
 
-    /** Holds the repair of the missing sentinel, or schedules the streams' second check. Blocks. */
-    void prepareRepair(SourceRecord inspected) {
-        Map<StreamId, Long> counts = check.countReplicatedDocuments();
-        Optional<String> loss = check.findDataLoss(counts);
-        if (loss.isPresent()) {
-            holdStreams(inspected, loss.get());
+    /**
+     * Holds the repair, or schedules the streams' second check, which starts a further epoch. Blocks.
+     *
+     * @param latest a view whose epoch is not installed
+     */
+    void prepareRepair(MetadataView latest) {
+        long epoch = SentinelEpoch.readFrom(latest).epoch();
+        if (epoch <= 1
+                || epoch == preparedEpoch
+                || epoch == SourceRecord.readFrom(latest).confirmedEpoch()) {
             return;
         }
+        Map<StreamId, Long> counts = countReplicatedDocuments(Baseline.readFrom(latest));
+        counts.forEach((streamId, count) -> compareCounts(latest, streamId, count));
         Map<StreamId, List<String>> currentCollections = Maps.toMap(counts.keySet(), check::listCollections);
+        var resultingEpoch = new AtomicLong();
         metadata.update((metadataView, changes) -> {
-                    Baseline stored = Baseline.readFrom(metadataView);
-                    Map<String, Long> baseline = new HashMap<>(stored.documentCounts());
-                    Map<String, List<String>> collections = new HashMap<>(stored.collections());
-                    List<StreamId> added = counts.keySet().stream()
-                            .filter(id -> !baseline.containsKey(id.toString()))
-                            .toList();
-                    SentinelEpoch epoch = SentinelEpoch.readFrom(metadataView);
-                    // The writer calls this method again once it has ended the installed epoch.
+                    resultingEpoch.set(epoch);
                     // A leader of a release before level 4 would lift its fence and leave the baseline behind.
-                    if (epoch.installed() || added.isEmpty() || !metadataView.isEnabled(FeatureLevel.LEVEL_4)) {
-                        return;
+                    if (SentinelEpoch.readFrom(metadataView).epoch() == epoch
+                            && metadataView.isEnabled(FeatureLevel.LEVEL_4)) {
+                        resultingEpoch.set(storeBaseline(counts, currentCollections, metadataView, changes));
                     }
-                    for (StreamId streamId : added) {
-                        baseline.put(streamId.toString(), counts.get(streamId));
-                        collections.put(streamId.toString(), currentCollections.get(streamId));
-                        epoch = epoch.addFence(streamId);
-                    }
-                    changes.put(Baseline.KEY, new Baseline(baseline, collections));
-                    // A further epoch starts above the fences, and no stream accepts its events without having read
-                    // them.
-                    changes.put(SentinelEpoch.KEY, epoch.createSuccessor(0, 0));
                 })
                 .join();
+        preparedEpoch = resultingEpoch.get();
     }
 
-    /** Throws if {@code streamId} must not publish its re-snapshot. Blocks. */
-    void checkStream(StreamId streamId) {
+    /** Returns whether {@code streamId} must not change its index by a scan before {@link #updateBaseline}. */
+    boolean isBaselinePending(StreamId streamId) {
+        return Baseline.readFrom(metadata.getView()).getCount(streamId) == UNKNOWN_COUNT;
+    }
+
+    /** Returns whether {@link #updateBaseline} has anything to do. */
+    boolean needsBaselineUpdate(StreamId streamId, long checkpointId) {
+        return isBaselinePending(streamId) || isBaselineObsolete(metadata.getView(), streamId, checkpointId);
+    }
+
+    /** Makes the first check of a stream that missed it, or removes the baseline once {@code checkpointId} is above the fence. Blocks. */
+    void updateBaseline(StreamId streamId, long checkpointId) {
         MetadataView latest = metadata.readLatest().join();
-        String key = streamId.toString();
-        Baseline baseline = Baseline.readFrom(latest);
-        Long count = baseline.documentCounts().get(key);
-        if (count == null) {
-            return;
-        }
-        Optional<String> loss = check.findDataLoss(Map.of(streamId, count))
-                .or(() -> findDroppedCollections(baseline.collections().getOrDefault(key, List.of())));
-        if (loss.isPresent()) {
-            holdStreams(SourceRecord.readFrom(latest), loss.get());
-            throw createHoldError(loss.get());
-        }
-        metadata.update((metadataView, changes) -> changes.put(
-                        Baseline.KEY, Baseline.readFrom(metadataView).removeStream(key)))
+        boolean isPending = Baseline.readFrom(latest).getCount(streamId) == UNKNOWN_COUNT;
+        long count = isPending ? check.countReplicatedDocuments(streamId) : UNKNOWN_COUNT;
+        compareCounts(latest, streamId, count);
+        metadata.update((metadataView, changes) -> {
+                    Baseline stored = Baseline.readFrom(metadataView);
+                    if (isBaselineObsolete(metadataView, streamId, checkpointId)) {
+                        changes.put(Baseline.KEY, stored.withCount(streamId, 0));
+                    } else if (stored.getCount(streamId) == UNKNOWN_COUNT) {
+                        changes.put(Baseline.KEY, stored.withCount(streamId, count));
+                    }
+                })
                 .join();
+        samples.remove(streamId);
+    }
+
+    /**
+     * Throws if {@code streamId} must not publish its re-snapshot now. Otherwise returns how many further documents the
+     * stream may lose before it needs another check. Blocks.
+     */
+    long checkStream(StreamId streamId) {
+        MetadataView latest = metadata.readLatest().join();
+        Baseline baseline = Baseline.readFrom(latest);
+        long replicatedCount = baseline.getCount(streamId);
+        if (replicatedCount == 0) {
+            return Long.MAX_VALUE;
+        }
+        checkState(replicatedCount != UNKNOWN_COUNT, "streamId=%s has not stored its baseline yet", streamId);
+        long sourceCount = compareCounts(latest, streamId, replicatedCount);
+        Optional<String> drop =
+                findDroppedCollections(baseline.collections().getOrDefault(streamId.toString(), List.of()));
+        if (drop.isPresent()) {
+            holdStreams(SourceRecord.readFrom(latest), drop.get());
+            throw createHoldError(drop.get());
+        }
+        var sample = new Sample(SentinelEpoch.readFrom(latest).epoch(), sourceCount, ticker.read());
+        checkState(
+                sourceCount >= replicatedCount || hasStoppedGrowing(streamId, sample, replicatedCount),
+                "A restore may be in progress: sourceCount=%s, replicatedCount=%s",
+                sourceCount,
+                replicatedCount);
+        return sourceCount - (replicatedCount + 1) / 2;
+    }
+
+    private boolean hasStoppedGrowing(StreamId streamId, Sample sample, long replicatedCount) {
+        Sample previous = samples.get(streamId);
+        if (previous != null && previous.epoch() == sample.epoch()) {
+            if (sample.nanos() - previous.nanos() < SAMPLE_INTERVAL.toNanos()) {
+                return false;
+            }
+            if (sample.sourceCount() - previous.sourceCount() <= MIN_RESTORE_GROWTH * replicatedCount) {
+                return true;
+            }
+        }
+        samples.put(streamId, sample);
+        return false;
+    }
+
+    /** Omits the streams without documents, and fails if no stream answers. An unfinished repair's counts still apply. */
+    private Map<StreamId, Long> countReplicatedDocuments(Baseline stored) {
+        List<StreamId> streamIds = check.listStreams();
+        Map<StreamId, Long> counts = new LinkedHashMap<>();
+        int failureCount = 0;
+        for (StreamId streamId : streamIds) {
+            long storedCount = stored.getCount(streamId);
+            try {
+                counts.put(streamId, Math.max(storedCount, check.countReplicatedDocuments(streamId)));
+            } catch (RuntimeException e) {
+                if (++failureCount == streamIds.size()) {
+                    throw e;
+                }
+                counts.put(streamId, storedCount > 0 ? storedCount : UNKNOWN_COUNT);
+            }
+        }
+        counts.values().removeIf(count -> count == 0);
+        return counts;
+    }
+
+    /** Fences the streams of {@code counts} unless another node has done so for this epoch, and returns the resulting epoch. */
+    private static long storeBaseline(
+            Map<StreamId, Long> counts,
+            Map<StreamId, List<String>> currentCollections,
+            MetadataView metadataView,
+            MetadataChanges changes) {
+        Baseline stored = Baseline.readFrom(metadataView);
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadataView);
+        boolean isStored = counts.keySet().stream()
+                .allMatch(streamId -> stored.getCount(streamId) != 0
+                        && epoch.findFence(streamId)
+                                .filter(fence -> fence.ceiling() >= epoch.firstCounter() - 1)
+                                .isPresent());
+        if (epoch.installed() || isStored) {
+            return epoch.epoch();
+        }
+        Map<String, Long> documentCounts = new HashMap<>();
+        Map<String, List<String>> collections = new HashMap<>(stored.collections());
+        SentinelEpoch fenced = epoch;
+        for (StreamId streamId : counts.keySet()) {
+            documentCounts.put(streamId.toString(), counts.get(streamId));
+            collections.putIfAbsent(streamId.toString(), currentCollections.get(streamId));
+            fenced = fenced.addFence(streamId);
+        }
+        changes.put(Baseline.KEY, new Baseline(documentCounts, collections));
+        // A further epoch starts above the fences, and no stream accepts its events without having read them.
+        SentinelEpoch next = fenced.createSuccessor(0, 0);
+        changes.put(SentinelEpoch.KEY, next);
+        return next.epoch();
+    }
+
+    private static boolean isBaselineObsolete(MetadataView metadataView, StreamId streamId, long checkpointId) {
+        return Baseline.readFrom(metadataView).getCount(streamId) != 0
+                && SentinelEpoch.readFrom(metadataView)
+                        .findFence(streamId)
+                        .filter(fence -> checkpointId > fence.getMaxCheckpointId())
+                        .isPresent();
+    }
+
+    /** Returns the source's count, up to {@code replicatedCount}. If that is too low, it holds the streams and throws. */
+    private long compareCounts(MetadataView inspected, StreamId streamId, long replicatedCount) {
+        long sourceCount = replicatedCount > 0 ? check.countSourceDocuments(streamId, replicatedCount) : 0;
+        // A stream that was deleted meanwhile has no collections.
+        if (DataLossCheck.isDataLost(replicatedCount, sourceCount)
+                && check.listStreams().contains(streamId)) {
+            String subject = inspected
+                    .get(StreamRecord.TABLE.getKey(streamId))
+                    .map(stream -> "ruleSet=" + stream.ruleSet())
+                    .orElse("streamId=" + streamId);
+            String reason = "%s had replicated at least %d documents, and its collections held %d."
+                    .formatted(subject, replicatedCount, sourceCount);
+            holdStreams(SourceRecord.readFrom(inspected), reason);
+            throw createHoldError(reason);
+        }
+        return sourceCount;
     }
 
     private Optional<String> findDroppedCollections(List<String> collections) {
@@ -150,7 +303,7 @@ final class DataLossGuard {
     private ServiceException createHoldError(String reason) {
         return new ServiceException(
                 SentinelError.SOURCE_EMPTY, """
-                The sentinel and replicated documents have disappeared from database=%s. %s Replication has stopped, and \
+                The sentinel was lost or replaced, and replicated documents have disappeared from database=%s. %s Replication has stopped, and \
                 clients keep their last checkpoint. Remedy: restore the database if the loss is unintended. Then run \
                 `sentinel-sync cluster confirm-resnapshot --database %s`.\
                 """.formatted(address.database(), reason, address.database()));

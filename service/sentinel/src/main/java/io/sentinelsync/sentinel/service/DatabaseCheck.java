@@ -1,5 +1,6 @@
 package io.sentinelsync.sentinel.service;
 
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import java.util.Optional;
@@ -11,6 +12,14 @@ interface DatabaseCheck {
     default Optional<ServiceException> findRefusal() {
         return Optional.empty();
     }
+
+    /** Returns whether the metadata records this node's address as that of the cluster's database. Does not block. */
+    default boolean hasRecordedAddress() {
+        return true;
+    }
+
+    /** Checks for lost data before the epoch of {@code latest} is installed. It can throw, or start a further epoch. Blocks. */
+    default void prepareRepair(MetadataView latest) {}
 
     /** Updates the refusal after a read that returned {@code sentinel}, which no other cluster owns. Blocks. */
     default void inspectSentinel(@Nullable Bytes sentinel) {}

@@ -131,6 +131,16 @@ final class DatabaseGuard implements DatabaseCheck {
         }
     }
 
+    @Override
+    public void prepareRepair(MetadataView latest) {
+        dataLoss.prepareRepair(latest);
+    }
+
+    @Override
+    public boolean hasRecordedAddress() {
+        return getRecord().hasAddress(address);
+    }
+
     private void verifyAddress(@Nullable Bytes sentinel) {
         SentinelId current = views.findOwnId(sentinel);
         SentinelId first = firstSentinel;
@@ -168,7 +178,7 @@ final class DatabaseGuard implements DatabaseCheck {
                 .isPresent();
     }
 
-    /** Refuses the source unless the sentinel may be repaired, which makes every stream re-snapshot. */
+    /** Refuses the source if other nodes read the sentinel. */
     private void inspectMissingSentinel() {
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         SourceRecord record = getRecord();
@@ -184,9 +194,6 @@ final class DatabaseGuard implements DatabaseCheck {
         // Another node can have repaired the sentinel since this node's first read.
         boolean isMissing = store.readSentinel() == null;
         contradictingPeers = isMissing ? peers : List.of();
-        if (isMissing && peers.isEmpty()) {
-            dataLoss.prepareRepair(record);
-        }
     }
 
     private void addAddress(Predicate<SourceRecord> condition) {

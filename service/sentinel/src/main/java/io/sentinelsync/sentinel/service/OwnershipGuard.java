@@ -3,20 +3,26 @@ package io.sentinelsync.sentinel.service;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.SentinelStore;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Holds whether this node may use its source. The state is per node, so one node with a wrong source URI does not stop
- * its cluster. Thread-safe.
+ * its cluster. A {@link ForeignOwnerRecord} decides only while no sentinel names an owner. Thread-safe.
  */
 final class OwnershipGuard {
     private static final Logger LOG = LoggerFactory.getLogger(OwnershipGuard.class);
@@ -34,6 +40,10 @@ final class OwnershipGuard {
     private boolean hasReadSentinel;
 
     private volatile @Nullable ServiceException readFailure;
+    private volatile boolean hasReadMalformedSentinel;
+
+    /** Whether this node has stored, or is storing, its current refusal. It does so once, because peers can remove the record. */
+    private final AtomicBoolean isRefusalStored = new AtomicBoolean();
 
     OwnershipGuard(SentinelStore store, Metadata metadata, EventLog eventLog, SentinelOwner owner) {
         this(store, metadata, eventLog, owner, new DatabaseCheck() {});
@@ -50,6 +60,7 @@ final class OwnershipGuard {
         this.metadata = metadata;
         this.eventLog = eventLog;
         this.owner = owner;
+        refusal = ForeignOwnerRecord.findRefusal(metadata.getView()).orElse(null);
     }
 
     SentinelOwner getOwner() {
@@ -80,6 +91,11 @@ final class OwnershipGuard {
         return !hasReadSentinel && readFailure == null;
     }
 
+    /** Returns whether the last read found a sentinel that no release can have written. */
+    boolean hasReadMalformedSentinel() {
+        return hasReadMalformedSentinel;
+    }
+
     /** Reports that this node has just written a sentinel that names its cluster. */
     synchronized void clearRefusal() {
         refusal = null;
@@ -87,6 +103,11 @@ final class OwnershipGuard {
 
     void throwIfRefused() {
         findRefusal().ifPresent(OwnershipGuard::throwCopy);
+    }
+
+    /** See {@link DatabaseCheck#prepareRepair}. */
+    void prepareRepair(MetadataView latest) {
+        databaseCheck.prepareRepair(latest);
     }
 
     /** Throws the refusal that a takeover would not end. */
@@ -116,6 +137,8 @@ final class OwnershipGuard {
     }
 
     private @Nullable Bytes readSentinel(boolean needsLatest) {
+        // Only a read that began after the record was stored can show that it is obsolete.
+        Optional<ForeignOwnerRecord> storedBeforeRead = metadata.getView().get(ForeignOwnerRecord.KEY);
         Bytes sentinel;
         try {
             sentinel = needsLatest ? store.readLatestSentinel() : store.readSentinel();
@@ -124,11 +147,21 @@ final class OwnershipGuard {
             readFailure = ServiceException.from(e);
             throw e;
         }
+        hasReadMalformedSentinel =
+                sentinel != null && SentinelDocument.parse(sentinel) instanceof ParsedSentinel.Malformed;
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         if (epoch.epoch() == 0) {
             epoch = SentinelEpoch.readFrom(metadata.readLatest().join());
         }
         ServiceException found = owner.findRefusal(sentinel, epoch).orElse(null);
+        if (owner.isNamedBy(sentinel)) {
+            isRefusalStored.set(false);
+            storedBeforeRead.ifPresent(this::removeRecord);
+        } else if (found == null) {
+            found = ForeignOwnerRecord.findRefusal(metadata.getView()).orElse(null);
+        } else if (ServiceException.hasCode(found, SentinelError.SOURCE_OWNED)) {
+            storeRefusal(found);
+        }
         if (updateRefusal(found, owner.isNamedBy(sentinel)) && found != null) {
             eventLog.recordEvent(found::getCode, null, found.getMessage());
         }
@@ -136,6 +169,26 @@ final class OwnershipGuard {
             databaseCheck.inspectSentinel(sentinel);
         }
         return sentinel;
+    }
+
+    /** The next read repeats a failed update. */
+    private void storeRefusal(ServiceException found) {
+        if (databaseCheck.hasRecordedAddress() && !isRefusalStored.getAndSet(true)) {
+            var record = new ForeignOwnerRecord(
+                    SourceRecord.readFrom(metadata.getView()).listAddresses(), found.getMessage());
+            Futures.onCompletion(
+                    metadata.update((metadataView, changes) -> changes.put(ForeignOwnerRecord.KEY, record)),
+                    (updated, failure) -> isRefusalStored.set(failure == null));
+        }
+    }
+
+    /** The next read repeats a failed update. */
+    private void removeRecord(ForeignOwnerRecord record) {
+        Futures.ignoreResult(metadata.update((metadataView, changes) -> {
+            if (metadataView.get(ForeignOwnerRecord.KEY).equals(Optional.of(record))) {
+                changes.remove(ForeignOwnerRecord.KEY);
+            }
+        }));
     }
 
     private static void throwCopy(ServiceException cause) {

@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel.service;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -75,6 +76,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     private final ScheduledFuture<?> heartbeatTask;
     private final ExecutorService viewPool =
             Executors.newFixedThreadPool(2, DaemonThreads.createFactory("sentinel-view-%d"));
+    private final ExecutorService dataLossPool =
+            Executors.newFixedThreadPool(2, DaemonThreads.createFactory("sentinel-data-loss-%d"));
 
     private SentinelService(
             ClusterClient cluster,
@@ -93,7 +96,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         Metadata metadata = cluster.metadata();
         this.store = store;
         views = new SourceViews(cluster, store, address, viewPool);
-        dataLoss = new DataLossGuard(metadata, events, address, dataLossCheck);
+        dataLoss = new DataLossGuard(metadata, events, address, dataLossCheck, Ticker.systemTicker());
         database = new DatabaseGuard(cluster, store, address, views, dataLoss);
         guard = new OwnershipGuard(
                 store, metadata, events, new SentinelOwner(cluster.metadata().getClusterId()), database);
@@ -171,8 +174,31 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
-    public CompletableFuture<?> checkDataLoss(StreamId streamId) {
-        return CompletableFuture.runAsync(() -> dataLoss.checkStream(streamId), viewPool);
+    public CompletableFuture<Long> checkDataLoss(StreamId streamId) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    guard.throwIfRefused();
+                    return dataLoss.checkStream(streamId);
+                },
+                dataLossPool);
+    }
+
+    @Override
+    public boolean isBaselinePending(StreamId streamId) {
+        return dataLoss.isBaselinePending(streamId);
+    }
+
+    @Override
+    public CompletableFuture<?> updateBaseline(StreamId streamId, long checkpointId) {
+        if (!dataLoss.needsBaselineUpdate(streamId, checkpointId)) {
+            return CompletableFuture.allOf();
+        }
+        return CompletableFuture.runAsync(
+                () -> {
+                    guard.throwIfRefused();
+                    dataLoss.updateBaseline(streamId, checkpointId);
+                },
+                dataLossPool);
     }
 
     @Override
@@ -191,12 +217,12 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     /**
-     * A cluster that has never written a sentinel may be about to be refused, so it awaits its first read. An outage
+     * Another cluster may have taken the source while this node was stopped, so it awaits its first read. An outage
      * of the source, a rejected password or a hold does not make a node unready, because it can still serve clients.
      */
     @Override
     public boolean isReady() {
-        return (hasEpoch() || !guard.isFirstReadPending())
+        return !guard.isFirstReadPending()
                 && guard.findOwnerRefusal().isEmpty()
                 && (database.findMismatch().isEmpty()
                         || (database.isUndecided() && guard.findReadFailure().isPresent()));
@@ -240,6 +266,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         heartbeatTask.cancel(false);
         probe.close();
         viewPool.shutdownNow();
+        dataLossPool.shutdownNow();
         subscription.close();
         writer.close();
         standby.close();

@@ -4,13 +4,16 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ClockCounter;
+import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.sentinel.protocol.RepairPlanner.Step;
@@ -74,6 +77,12 @@ final class SentinelUpdater {
         }
         // After a restore from backup, the lower bound stops this writer from issuing a counter twice.
         long minCounter = Math.max(epoch.firstCounter(), lastAcknowledgedCounter);
+        // A malformed sentinel can match every bump, and a cursor without a position delivers none of its events.
+        if (guard.hasReadMalformedSentinel()
+                && SentinelDocument.parse(guard.readSentinel()) instanceof ParsedSentinel.Malformed) {
+            handleMismatch(epoch, minCounter);
+            return false;
+        }
         BsonDocument fields = guard.getOwner().addName(SentinelDocument.encodeBumpFields(generateNonce(), stamps));
         OptionalLong counter = bumpAboveFences(epoch, minCounter, fields);
         if (counter.isEmpty()) {
@@ -194,8 +203,18 @@ final class SentinelUpdater {
     private void runRepairStep() throws InterruptedException, ExecutionException {
         Bytes observed = guard.readSentinel();
         guard.throwIfRefused();
-        SentinelEpoch latest = SentinelEpoch.readFrom(metadata.readLatest().get());
+        MetadataView latestView = metadata.readLatest().get();
+        SentinelEpoch latest = SentinelEpoch.readFrom(latestView);
         Step step = RepairPlanner.planStep(SentinelDocument.parse(observed), latest, generateNonce());
+        // The check can start a further epoch, which before the planner's own would hide a sentinel that is ahead.
+        if (step instanceof WriteSentinel
+                || (step instanceof UpdateEpoch planned && planned.next().installed())) {
+            guard.prepareRepair(latestView);
+            if (SentinelEpoch.readFrom(metadata.readLatest().get()).epoch() != latest.epoch()) {
+                return;
+            }
+            guard.throwIfRefused();
+        }
         if (step instanceof UpdateEpoch update) {
             boolean changed = updateEpoch(current -> current.equals(update.expected()) ? update.next() : current)
                     .get();
@@ -248,6 +267,15 @@ final class SentinelUpdater {
                     changed.set(!next.equals(current));
                     if (changed.get()) {
                         changes.put(SentinelEpoch.KEY, next);
+                    }
+                    SourceRecord source = SourceRecord.readFrom(metadataView);
+                    // An operator's confirmation applies until an epoch is installed.
+                    if (next.epoch() > current.epoch()
+                            && !current.installed()
+                            && current.epoch() > 0
+                            && source.confirmedEpoch() == current.epoch()
+                            && source.holdReason() == null) {
+                        changes.put(SourceRecord.KEY, source.withConfirmation(next.epoch()));
                     }
                 })
                 .thenApply(metadataView -> changed.get());

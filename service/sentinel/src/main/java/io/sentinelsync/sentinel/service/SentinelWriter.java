@@ -163,8 +163,15 @@ final class SentinelWriter implements AutoCloseable {
         }
         long endNanos = System.nanoTime();
         for (Waiter waiter : finishBump(acknowledged)) {
-            waitTimer.record(startNanos - waiter.submittedNanos(), NANOSECONDS);
-            waiter.acknowledgement().complete(Duration.ofNanos(endNanos - waiter.submittedNanos()));
+            if (acknowledged) {
+                waitTimer.record(startNanos - waiter.submittedNanos(), NANOSECONDS);
+                waiter.acknowledgement().complete(Duration.ofNanos(endNanos - waiter.submittedNanos()));
+            } else {
+                waiter.acknowledgement()
+                        .completeExceptionally(new ServiceException(
+                                SentinelError.SENTINEL_WRITER_UNAVAILABLE,
+                                "The sentinel writer has discarded stamps after repeated failures."));
+            }
         }
         if (acknowledged) {
             consecutiveFailures.set(0);
@@ -179,15 +186,14 @@ final class SentinelWriter implements AutoCloseable {
         return acknowledged;
     }
 
-    /** Returns the waiters whose stamps are now all written. */
+    /** Returns the waiters whose stamps are now all written, or after a failure those whose stamps may be discarded. */
     private List<Waiter> finishBump(boolean acknowledged) {
         lock.lock();
         try {
             if (acknowledged) {
                 return removeWaiters(scheduler.completeBump());
             }
-            scheduler.failBump();
-            return List.of();
+            return scheduler.failBump() ? removeWaiters(Long.MAX_VALUE) : List.of();
         } finally {
             lock.unlock();
         }

@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -15,6 +17,7 @@ import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.protocol.SourceView;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -42,7 +45,8 @@ public final class SourceCommands {
                 .orElseThrow(() -> new IllegalArgumentException(
                         "No running node is configured with source=%s. The nodes have %s. Nothing was changed."
                                 .formatted(target, addresses)));
-        SourceRecord previous = SourceRecord.readFrom(metadata.readLatest().join());
+        MetadataView latest = metadata.readLatest().join();
+        SourceRecord previous = SourceRecord.readFrom(latest);
         if (previous.hasAddress(configured.getValue())) {
             return "The cluster already replicates source=%s. Nothing was changed.".formatted(target);
         }
@@ -60,15 +64,35 @@ public final class SourceCommands {
                     moved, configure and restart those nodes first. Otherwise correct the configuration of node %s.\
                     """.formatted(otherNodes, target, configured.getKey()));
         }
-        metadata.update((metadataView, changes) -> {
+        List<NodeId> silentNodes = views.listSilentNodes(addresses.keySet());
+        if (!silentNodes.isEmpty()) {
+            throw new ServiceException(SentinelError.SOURCE_MISMATCH, """
+                    nodes=%s are running but have not reported their source. Nothing was changed. Remedy: repeat the \
+                    command. If those nodes run a release before 0.3.0, upgrade them first.\
+                    """.formatted(silentNodes));
+        }
+        if (!latest.isEnabled(FeatureLevel.LEVEL_3)
+                && addresses.size() < latest.list(NodeRecord.TABLE).size()) {
+            throw new ServiceException(SentinelError.SOURCE_MISMATCH, """
+                    Only nodes=%s have reported their source. The others may have a release before 0.3.0, which would \
+                    ignore the move. Nothing was changed. Remedy: upgrade and start, or remove, the other nodes.\
+                    """.formatted(addresses.keySet()));
+        }
+        MetadataView moved = metadata.update((metadataView, changes) -> {
                     startEpoch(metadataView, changes);
-                    changes.put(SourceRecord.KEY, SourceRecord.createFor(configured.getKey(), configured.getValue()));
+                    SourceRecord record = SourceRecord.createFor(configured.getKey(), configured.getValue());
+                    String holdReason = SourceRecord.readFrom(metadataView).holdReason();
+                    changes.put(SourceRecord.KEY, holdReason == null ? record : record.withHold(holdReason));
                 })
                 .join();
+        String condition = SourceRecord.readFrom(moved).holdReason() == null
+                ? ""
+                : " after `sentinel-sync cluster confirm-resnapshot --database %s`"
+                        .formatted(configured.getValue().database());
         return recordChange(
                 SentinelError.SOURCE_MOVED,
-                "The cluster now replicates source=%s instead of %s. Every stream re-snapshots."
-                        .formatted(target, previous.listAddresses()));
+                "The cluster now replicates source=%s instead of %s. Every stream re-snapshots%s."
+                        .formatted(target, previous.listAddresses(), condition));
     }
 
     /** Ends the hold on {@code database}, however many documents it has. */

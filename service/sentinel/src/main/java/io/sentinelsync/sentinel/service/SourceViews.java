@@ -19,6 +19,7 @@ import io.sentinelsync.source.SentinelStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class SourceViews {
     /** The marker of a node whose address is not recorded. Nodes of feature level 4 look for it by this ID. */
     static final String ADDRESS_MARKER_ID = "marker";
 
-    /** The request is whether to read the sentinel. Earlier releases do not answer, which every caller allows for. */
+    /** The request is whether to read the sentinel. Releases before 0.3.0 do not answer. */
     private static final RpcMethod<Boolean, SourceView> GET_VIEW = new RpcMethod<>(
             "sentinel.getSourceView", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SourceView.class));
 
@@ -69,6 +70,14 @@ final class SourceViews {
     /** Returns the addresses of this node and of the peers that answer. Blocks. */
     NavigableMap<NodeId, SourceView> collectAddresses() {
         return collectViews(false, null);
+    }
+
+    /** Returns the running nodes that are not among {@code respondents}. */
+    List<NodeId> listSilentNodes(Set<NodeId> respondents) {
+        return cluster.metadata().getView().list(NodeRecord.TABLE).stream()
+                .map(NodeRecord::id)
+                .filter(id -> !respondents.contains(id) && cluster.liveness().isAlive(id))
+                .toList();
     }
 
     /** Returns the view of this node, which has read {@code sentinel}, and those of the peers whose reads succeed. Blocks. */

@@ -43,6 +43,18 @@ class BumpSchedulerTest {
     }
 
     @Test
+    void writesLaterStampsWhileNoBumpIsAcknowledged() {
+        for (int index = 0; index < 100; index++) {
+            scheduler.addStamp(createStamp(index));
+            assertThat(scheduler.getPendingCount()).isLessThanOrEqualTo(4);
+            scheduler.startBump(index * INTERVAL_NANOS);
+            scheduler.failBump();
+        }
+
+        assertThat(scheduler.startBump(100 * INTERVAL_NANOS)).contains(createStamp(99));
+    }
+
+    @Test
     void mergesFiftyThousandRequestsPerSecondIntoAtMost300Bumps() {
         SentinelSettings settings = SentinelSettings.createDefault();
         var defaultScheduler = new BumpScheduler(settings.getMinBumpInterval(), settings.maxStampsPerBump());

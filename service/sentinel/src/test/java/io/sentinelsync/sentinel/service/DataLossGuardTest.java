@@ -1,22 +1,40 @@
 package io.sentinelsync.sentinel.service;
 
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Ticker;
+import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.protocol.SentinelOwner;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class DataLossGuardTest {
     private static final StreamId STREAM_ID = new StreamId(7);
+    private static final StreamId OTHER_STREAM_ID = new StreamId(8);
 
-    private boolean isSourceEmpty;
+    private final FakeSentinelStore.Database database = new FakeSentinelStore.Database();
+    private FakeMetadata metadata;
+    private SentinelUpdater updater;
+    private long nowNanos;
+    private boolean hasLeader = true;
+    private long sourceCount = 100;
     private List<String> existingCollections = List.of("notes", "orders");
 
     @Test
@@ -28,9 +46,10 @@ class DataLossGuardTest {
     }
 
     @Test
-    void ignoresCollectionThatIsDroppedAfterSecondCheck() {
+    void ignoresCollectionThatIsDroppedAfterPublication() {
         DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
         guard.checkStream(STREAM_ID);
+        guard.updateBaseline(STREAM_ID, writeBump().getCheckpointId());
         existingCollections = List.of("orders");
 
         assertThatCode(() -> guard.checkStream(STREAM_ID)).doesNotThrowAnyException();
@@ -39,7 +58,7 @@ class DataLossGuardTest {
     @Test
     void holdsStreamWhoseDocumentsDisappearAfterRepair() {
         DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
-        isSourceEmpty = true;
+        sourceCount = 0;
 
         assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("have disappeared");
     }
@@ -48,39 +67,147 @@ class DataLossGuardTest {
     @Test
     void storesNoCountsWhileLeaderCanRunEarlierRelease() {
         DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_3);
-        isSourceEmpty = true;
+        sourceCount = 0;
 
         assertThatCode(() -> guard.checkStream(STREAM_ID)).doesNotThrowAnyException();
     }
 
+    @Test
+    void holdsStreamThatLosesCollectionBetweenCheckAndPublication() {
+        DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
+        guard.checkStream(STREAM_ID);
+        guard.updateBaseline(STREAM_ID, CheckpointIds.fromCounter(2));
+        existingCollections = List.of("orders");
+
+        assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("collections=[notes]");
+    }
+
+    @Test
+    void holdsRepairOfRestoredSentinelWhileDocumentsAreMissing() {
+        startNode(FeatureLevel.LATEST);
+        Bytes backup = database.getSentinel();
+        writeBump();
+        database.restoreSentinel(backup);
+        sourceCount = 0;
+
+        assertThatThrownBy(this::writeBump).hasMessageContaining("have disappeared");
+        assertThat(database.getSentinel()).isEqualTo(backup);
+    }
+
+    @Test
+    void keepsConfirmationUntilEpochIsInstalled() {
+        startNode(FeatureLevel.LATEST);
+        database.restoreSentinel(new SentinelDocument(9, 1L << 40, 0, List.of(), List.of()).toBytes());
+        sourceCount = 0;
+        metadata.update((metadataView, changes) -> {
+            changes.put(SentinelEpoch.KEY, SentinelEpoch.readFrom(metadataView).applyDamage(1));
+            changes.put(SourceRecord.KEY, SourceRecord.readFrom(metadataView).withConfirmation(2));
+        });
+
+        assertThat(writeBump().epoch()).isEqualTo(10);
+
+        database.restoreSentinel(null);
+        assertThatThrownBy(this::writeBump).hasMessageContaining("have disappeared");
+    }
+
+    @Test
+    void continuesAboveSentinelOfEpochThatMetadataHasLost() {
+        startNode(FeatureLevel.LATEST);
+        database.restoreSentinel(new SentinelDocument(2, 1L << 40, 0, List.of(), List.of()).toBytes());
+
+        assertThat(writeBump().counter()).isGreaterThan(1L << 40);
+    }
+
+    @Test
+    void delaysPublicationWhileRestoreAddsDocuments() {
+        DataLossGuard guard = prepareRepair(FeatureLevel.LATEST);
+        for (long count : List.of(60L, 70L, 80L)) {
+            sourceCount = count;
+            assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("restore may be in progress");
+            nowNanos += DataLossGuard.SAMPLE_INTERVAL.toNanos();
+        }
+
+        assertThat(guard.checkStream(STREAM_ID)).isEqualTo(30);
+        assertThat(guard.findHold()).isEmpty();
+    }
+
+    @Test
+    void checksStreamThatHadNoLeaderDuringRepair() {
+        hasLeader = false;
+        DataLossGuard guard = prepareRepair(FeatureLevel.LATEST);
+        assertThat(guard.isBaselinePending(STREAM_ID)).isTrue();
+        assertThat(guard.isBaselinePending(OTHER_STREAM_ID)).isFalse();
+        assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("baseline");
+        hasLeader = true;
+        sourceCount = 0;
+
+        assertThatThrownBy(() -> guard.updateBaseline(STREAM_ID, 0)).hasMessageContaining("have disappeared");
+        assertThat(guard.findHold()).isPresent();
+    }
+
     private DataLossGuard prepareRepair(FeatureLevel level) {
-        var metadata = new FakeMetadata(level);
-        var check = new DataLossCheck() {
-            @Override
-            public Map<StreamId, Long> countReplicatedDocuments() {
-                return Map.of(STREAM_ID, 100L);
-            }
-
-            @Override
-            public List<String> listCollections(StreamId streamId) {
-                return existingCollections;
-            }
-
-            @Override
-            public List<String> listMissingCollections(List<String> collections) {
-                return collections.stream()
-                        .filter(name -> !existingCollections.contains(name))
-                        .toList();
-            }
-
-            @Override
-            public Optional<String> findDataLoss(Map<StreamId, Long> documentCounts) {
-                return isSourceEmpty ? Optional.of("The collections are empty.") : Optional.empty();
-            }
-        };
-        var guard = new DataLossGuard(
-                metadata, (code, streamId, message) -> {}, new SourceAddress(List.of("source"), "app"), check);
-        guard.prepareRepair(SourceRecord.readFrom(metadata.getView()));
+        DataLossGuard guard = startNode(level);
+        database.restoreSentinel(null);
+        writeBump();
         return guard;
+    }
+
+    private SentinelDocument writeBump() {
+        await().pollInSameThread().pollInterval(Duration.ofMillis(1)).until(() -> updater.writeBump(List.of()));
+        return database.getLastEvent();
+    }
+
+    private DataLossGuard startNode(FeatureLevel level) {
+        var address = new SourceAddress(List.of("source"), "app");
+        metadata = new FakeMetadata(level);
+        metadata.update((metadataView, changes) ->
+                changes.put(SourceRecord.KEY, SourceRecord.createFor(new NodeId("a"), address)));
+        EventLog eventLog = (code, streamId, message) -> {};
+        var guard = new DataLossGuard(metadata, eventLog, address, new FakeCheck(), new Ticker() {
+            @Override
+            public long read() {
+                return nowNanos;
+            }
+        });
+        var store = new FakeSentinelStore(database);
+        var ownership = new OwnershipGuard(store, metadata, eventLog, new SentinelOwner(1), new DatabaseCheck() {
+            @Override
+            public void prepareRepair(MetadataView latest) {
+                guard.prepareRepair(latest);
+            }
+        });
+        updater = new SentinelUpdater(store, metadata, eventLog, ownership, InstantSource.system());
+        writeBump();
+        return guard;
+    }
+
+    private final class FakeCheck implements DataLossCheck {
+        @Override
+        public List<StreamId> listStreams() {
+            return List.of(STREAM_ID, OTHER_STREAM_ID);
+        }
+
+        @Override
+        public long countReplicatedDocuments(StreamId streamId) {
+            checkState(hasLeader || streamId.equals(OTHER_STREAM_ID), "The stream has no leader.");
+            return 100;
+        }
+
+        @Override
+        public List<String> listCollections(StreamId streamId) {
+            return existingCollections;
+        }
+
+        @Override
+        public List<String> listMissingCollections(List<String> collections) {
+            return collections.stream()
+                    .filter(name -> !existingCollections.contains(name))
+                    .toList();
+        }
+
+        @Override
+        public long countSourceDocuments(StreamId streamId, long maxCount) {
+            return sourceCount;
+        }
     }
 }

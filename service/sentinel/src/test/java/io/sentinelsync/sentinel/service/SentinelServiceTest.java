@@ -23,7 +23,6 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -238,7 +237,7 @@ class SentinelServiceTest {
                     new TraceLog(),
                     store,
                     address,
-                    counts -> Optional.empty(),
+                    (streamId, maxCount) -> maxCount,
                     SentinelSettings.createDefault());
         }
 

@@ -11,6 +11,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -26,6 +27,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonInt32;
+import org.bson.BsonInt64;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +108,31 @@ class SentinelUpdaterTest {
 
         assertThat(writeBump(node).epoch()).isEqualTo(1);
         assertThat(recordedEvents).isEmpty();
+    }
+
+    @Test
+    void repairsMalformedSentinelThatOnlyPeriodicReadFinds() {
+        EventLog eventLog = (code, streamId, message) -> {};
+        var store = new FakeSentinelStore(database);
+        var guard = new OwnershipGuard(store, metadata, eventLog, new SentinelOwner(1));
+        var node = new SentinelUpdater(store, metadata, eventLog, guard, InstantSource.system());
+        SentinelDocument last = writeBump(node);
+        database.restoreSentinel(RawBson.encodeDocument(
+                last.toBsonDocument().append(SentinelStore.COUNTER_FIELD, new BsonInt64(last.counter() + 5))));
+        store.afterMismatch = () -> {
+            throw new AssertionError("A real source would have applied this bump.");
+        };
+
+        guard.refreshState();
+
+        assertThat(writeBump(node).epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void parsesOffsetBeyondCheckpointIdsAsDamage() {
+        Bytes edited = new SentinelDocument(1, 5, 1L << 47, 0, List.of(), List.of()).toBytes();
+
+        assertThat(SentinelDocument.parse(edited)).isInstanceOf(ParsedSentinel.Malformed.class);
     }
 
     @Test

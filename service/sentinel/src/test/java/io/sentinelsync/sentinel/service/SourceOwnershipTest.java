@@ -9,10 +9,13 @@ import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SourceAddress;
+import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.RawBson;
 import java.time.Duration;
@@ -59,6 +62,36 @@ class SourceOwnershipTest {
 
         newcomer.checkRefused(SentinelError.SOURCE_OWNED, "clusterId=1,");
         assertThat(owner.writeBump().epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void leavesDeletedSentinelToItsOwnerAfterRestart() {
+        owner.recordAddress("app");
+        owner.writeBump();
+        newcomer.takeOverSource(SentinelEpoch.NONE, true, () -> {});
+        owner.checkRefused(SentinelError.SOURCE_OWNED, "clusterId=fffffffffffffffe,");
+        database.restoreSentinel(null);
+
+        var restarted = new Cluster(1, owner.metadata);
+
+        assertThatThrownBy(restarted::writeBump).hasMessageContaining("clusterId=fffffffffffffffe,");
+        assertThat(database.getSentinel()).isNull();
+
+        restarted.takeOverSource(SentinelEpoch.NONE, false, () -> {});
+        long epoch = restarted.writeBump().epoch();
+        database.restoreSentinel(null);
+        assertThat(new Cluster(1, owner.metadata).writeBump().epoch()).isEqualTo(epoch + 1);
+    }
+
+    @Test
+    void forgetsOwnerOfPreviousDatabase() {
+        owner.writeBump();
+        newcomer.recordAddress("app");
+        newcomer.checkRefused(SentinelError.SOURCE_OWNED, "clusterId=1,");
+        newcomer.recordAddress("other");
+        database.restoreSentinel(null);
+
+        assertThat(new Cluster(-2, newcomer.metadata).writeBump().epoch()).isOne();
     }
 
     @Test
@@ -132,15 +165,25 @@ class SourceOwnershipTest {
 
     private final class Cluster {
         final FakeSentinelStore store = new FakeSentinelStore(database);
-        final FakeMetadata metadata = new FakeMetadata();
+        final FakeMetadata metadata;
         final List<String> eventCodes = new ArrayList<>();
         final EventLog eventLog = (code, streamId, message) -> eventCodes.add(code.name());
         final OwnershipGuard guard;
         final SentinelUpdater updater;
 
         Cluster(long clusterId) {
+            this(clusterId, new FakeMetadata());
+        }
+
+        Cluster(long clusterId, FakeMetadata metadata) {
+            this.metadata = metadata;
             guard = new OwnershipGuard(store, metadata, eventLog, new SentinelOwner(clusterId));
             updater = new SentinelUpdater(store, metadata, eventLog, guard, () -> now);
+        }
+
+        void recordAddress(String databaseName) {
+            var record = SourceRecord.createFor(new NodeId("a"), new SourceAddress(List.of("source"), databaseName));
+            metadata.update((metadataView, changes) -> changes.put(SourceRecord.KEY, record));
         }
 
         SentinelDocument writeBump() {

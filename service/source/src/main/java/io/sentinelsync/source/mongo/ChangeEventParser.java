@@ -74,7 +74,10 @@ final class ChangeEventParser {
             return null;
         }
         if (effect != Effect.DELETE && postImage == null && !isExcluded) {
-            return createDiscontinuity(event, "The post-image of an event was not stored or has expired");
+            Discontinuity missing =
+                    createDiscontinuity(event, "The post-image of an event was not stored or has expired");
+            // An event that names the sentinel's collection would mean that it was dropped or renamed.
+            return collection.isSelected() ? missing : new Discontinuity(missing.reason(), List.of());
         }
         Bytes document = effect == Effect.DELETE ? null : postImage;
         return collection.isSelected()

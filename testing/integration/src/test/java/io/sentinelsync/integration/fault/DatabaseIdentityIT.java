@@ -249,7 +249,8 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         runStreamCommand("pause");
         waitForState("stalled");
         database.getCollection("_sentinel_sync").drop();
-        await().atMost(TIMEOUT).until(() -> !readSentinels(database).isEmpty());
+        await().atMost(TIMEOUT)
+                .until(() -> readSentinels(database).stream().anyMatch(document -> document.containsKey("counter")));
         notes.drop();
 
         runStreamCommand("resume");

@@ -1,0 +1,69 @@
+package io.sentinelsync.control.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.CollectionListing;
+import io.sentinelsync.source.Source;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EmptySourceCheckTest {
+    private static final String RULES = """
+            bucket_definitions:
+              global:
+                data:
+                  - SELECT _id AS id FROM orders
+            """;
+    private static final StreamRecord STREAM = new StreamRecord(new StreamId(7), "default", 1, RULES, false);
+
+    /** After a crash of MongoDB, the statistics stay wrong. */
+    @ParameterizedTest
+    @CsvSource({"0, 2000, 2000, 2000", "2000, 3, 2000, 3", "0, 90000, 80000, 80000", "90000, 0, 80000, 0"})
+    void countsDocumentsDespiteWrongStatistics(
+            long estimatedCount, long actualCount, long maxCount, long expectedCount) {
+        assertThat(createCheck(STREAM, estimatedCount, actualCount).countSourceDocuments(STREAM.id(), maxCount))
+                .isEqualTo(expectedCount);
+    }
+
+    @Test
+    void countsCollectionThatPendingRevisionRemoves() {
+        var pending = new StreamRules(new StreamId(8), 1, 2, RULES.replace("orders", "notes"), Map.of());
+        StreamRecord stream =
+                STREAM.withHistory(new RulesHistory(List.of(STREAM.getLatestRules(), pending), null, null));
+
+        assertThat(createCheck(stream, 100, 100).countSourceDocuments(STREAM.id(), 100))
+                .isEqualTo(100);
+    }
+
+    /** The source's only collection is {@code orders}. */
+    private static EmptySourceCheck createCheck(StreamRecord stream, long estimatedCount, long actualCount) {
+        var metadata = new FakeMetadata();
+        metadata.update((metadataView, changes) -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream));
+        Source source = Reflection.newProxy(Source.class, (proxy, method, arguments) -> switch (method.getName()) {
+            case "estimateDocumentCount" -> estimatedCount;
+            case "countDocuments" -> Math.min(actualCount, (long) arguments[1]);
+            case "listCollections" -> listCollections((CollectionFilter) arguments[0]);
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+        return new EmptySourceCheck(new ClusterClient(new NodeId("a"), null, metadata, nodeId -> true), source);
+    }
+
+    private static CollectionListing listCollections(CollectionFilter filter) {
+        List<CollectionInfo> collections =
+                filter.matchesCollection("orders") ? List.of(new CollectionInfo("orders", "1")) : List.of();
+        return new CollectionListing(null, collections, false, null);
+    }
+}
