@@ -131,9 +131,9 @@ class DeploymentSequenceTest {
     void advisesAbortOnlyForTheHoldWhileRolledBackVersionIsKept() {
         deployRules("second");
         runSeconds(5);
+        assertThat(deployRules("second", "nroth").holdReason()).isNotNull();
         applyAction("rollback");
         runSeconds(20);
-        assertThat(deployRules("second", "nroth").holdReason()).isNotNull();
 
         assertThat(RuleSetMessages.describeMigrationSteps(getState(), getState().candidate()))
                 .contains("abort --rule-set north` discards it")
