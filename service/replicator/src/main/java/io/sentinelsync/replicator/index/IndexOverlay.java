@@ -12,12 +12,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of the index: the applied state plus the changes of uncommitted entries. Not thread-safe. */
 public final class IndexOverlay {
-    /** All entries from the requested start to {@code end}, exclusive. */
+    private static final int MAX_PREFETCH_BYTES = 64 << 10;
+
+    /** All entries from the requested start to {@code end}, exclusive. Only {@code end} tells whether the range has more. */
     public record Page(NavigableMap<Bytes, Bytes> entries, Bytes end) {}
 
     /**
@@ -27,14 +30,29 @@ public final class IndexOverlay {
     public final class Prefetch implements AutoCloseable {
         private final long firstEntryNumber = releasedEntryCount;
         private final Map<Bytes, Optional<Bytes>> values = new HashMap<>();
+        private long readBytes;
 
         private Prefetch() {}
 
         /** Reads the value that {@code nextRecord} will replace, if that is likely to be needed. */
         public void readValue(Bytes key, @Nullable Bytes nextRecord) {
-            if (!appliedIndex.isKnownUnmoved(key, nextRecord)) {
-                values.put(key, Optional.ofNullable(appliedIndex.readValue(key)));
+            if (isTruncated() || appliedIndex.isKnownUnmoved(key, nextRecord)) {
+                return;
             }
+            Bytes value = appliedIndex.readValue(key);
+            readBytes += value == null ? 0 : value.length();
+            if (!isTruncated()) {
+                values.put(key, Optional.ofNullable(value));
+            }
+        }
+
+        /** Returns whether the values exceeded the size limit. The overlay reads the omitted ones when it needs them. */
+        public boolean isTruncated() {
+            return readBytes > MAX_PREFETCH_BYTES;
+        }
+
+        public long getHeldBytes() {
+            return Math.min(readBytes, MAX_PREFETCH_BYTES);
         }
 
         @Override
@@ -70,16 +88,51 @@ public final class IndexOverlay {
             return start;
         }
 
-        /** Reads a prefix of the range, limited by its applied entries. */
-        public Page readPage(int maxAppliedCount) {
-            NavigableMap<Bytes, Bytes> entries = appliedIndex.readRange(start, end, maxAppliedCount);
-            Bytes pageEnd = entries.size() < maxAppliedCount ? end : IndexKeys.getSuccessor(entries.lastKey());
+        /** Reads a prefix of the range, which ends with the applied entry that reaches one of the limits. */
+        public Page readPage(int maxAppliedCount, long maxAppliedBytes) {
+            return readPage(new PageCollector(maxAppliedCount, maxAppliedBytes, true));
+        }
+
+        /** Reads a prefix of the range, of which only the keys are valid. */
+        public Page readKeys(int maxAppliedCount) {
+            return readPage(new PageCollector(maxAppliedCount, Long.MAX_VALUE, false));
+        }
+
+        private Page readPage(PageCollector collector) {
+            appliedIndex.visitRange(start, end, collector::addEntry);
+            NavigableMap<Bytes, Bytes> entries = collector.entries;
+            Bytes pageEnd = collector.isFull() ? IndexKeys.getSuccessor(entries.lastKey()) : end;
             for (IndexChange change : changes) {
                 if (change.key().compareTo(pageEnd) < 0) {
                     entries.compute(change.key(), (key, applied) -> change.value());
                 }
             }
             return new Page(entries, pageEnd);
+        }
+    }
+
+    private static final class PageCollector {
+        final NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+        private final int maxCount;
+        private final long maxBytes;
+        private final boolean keepsValues;
+        private long valueBytes;
+
+        PageCollector(int maxCount, long maxBytes, boolean keepsValues) {
+            this.maxCount = maxCount;
+            this.maxBytes = maxBytes;
+            this.keepsValues = keepsValues;
+        }
+
+        /** Returns whether the page takes another entry. */
+        boolean addEntry(Bytes key, Bytes value) {
+            entries.put(key, keepsValues ? value : Bytes.EMPTY);
+            valueBytes += value.length();
+            return !isFull();
+        }
+
+        boolean isFull() {
+            return entries.size() >= maxCount || valueBytes > maxBytes;
         }
     }
 

@@ -40,6 +40,10 @@ public final class IndexRecords {
         return record != null && !isRejection(record);
     }
 
+    public static int countRows(Bytes record) {
+        return new BinaryReader(record).readVarInt();
+    }
+
     public static String decodeRejection(Bytes record) {
         return new BinaryReader(skipHashes(record)).readString();
     }

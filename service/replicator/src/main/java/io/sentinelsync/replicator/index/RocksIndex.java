@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyOptions;
@@ -93,16 +94,24 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     @Override
     public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
-        buffer.drainRange(start, end);
         NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+        visitRange(start, end, (key, value) -> {
+            entries.put(key, value);
+            return entries.size() < maxCount;
+        });
+        return entries;
+    }
+
+    @Override
+    public void visitRange(Bytes start, Bytes end, BiPredicate<Bytes, Bytes> visitor) {
+        buffer.drainRange(start, end);
         try (RocksCursor cursor = store.openCursor(FAMILY, start.toArray(), end.toArray())) {
-            for (; entries.size() < maxCount && cursor.isValid(); cursor.next()) {
-                entries.put(Bytes.wrap(cursor.getKey()), Bytes.wrap(cursor.getValue()));
+            while (cursor.isValid() && visitor.test(Bytes.wrap(cursor.getKey()), Bytes.wrap(cursor.getValue()))) {
+                cursor.next();
             }
         } catch (ServiceException e) {
             throw recordCorruption(e);
         }
-        return entries;
     }
 
     /** Applies {@code changes} atomically and in order. They are durable after the next {@link #flush}. */

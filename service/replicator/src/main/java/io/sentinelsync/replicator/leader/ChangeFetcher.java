@@ -3,12 +3,15 @@ package io.sentinelsync.replicator.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Lists;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.AsyncCursor.Batch;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.protocol.EncodedChunk;
+import io.sentinelsync.replicator.protocol.EvaluatedDocument;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.source.ChangeEvent;
 import java.util.ArrayDeque;
@@ -18,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * all streams share evaluates the later slices in parallel. This thread evaluates each slice that the pool has not
  * started yet. So a current stream never waits behind another stream's backlog, and a batch of one slice never changes
  * threads. The evaluation of the next batch starts while the last slices of this one are sequenced.
+ *
+ * <p>An event's size says nothing about the number of its document's buckets. The pool therefore skips slices while the
+ * evaluated ones fill the stream's memory, and the append capacity is checked before each delivery.
  */
 final class ChangeFetcher implements Runnable {
     private static final int SLICE_BYTES = 32 << 10;
@@ -48,6 +55,9 @@ final class ChangeFetcher implements Runnable {
     private final NodeResources resources;
     private final StreamLeader leader;
     private final Deque<Slice> slices = new ArrayDeque<>();
+    /** The heap of the slices that are evaluated and not yet delivered. */
+    private final AtomicLong evaluatedBytes = new AtomicLong();
+
     private volatile boolean isStopped;
 
     ChangeFetcher(
@@ -125,7 +135,13 @@ final class ChangeFetcher implements Runnable {
         Slice slice = slices.getFirst();
         // This does nothing if the pool has started the task.
         slice.evaluation().run();
-        leader.deliverEvents(cursorId, slice.evaluation().get(), slice.prefetch(), slice.fetchedAtNanos());
+        List<StreamEvent> events = slice.evaluation().get();
+        // The records that the prefetch has omitted can yield any number of REMOVEs.
+        for (List<StreamEvent> part : slice.prefetch().isTruncated() ? Lists.partition(events, 1) : List.of(events)) {
+            leader.awaitAppendCapacity(this);
+            leader.deliverEvents(cursorId, part, slice.prefetch(), slice.fetchedAtNanos());
+        }
+        evaluatedBytes.addAndGet(-estimateHeapBytes(events, slice.prefetch()));
         slices.removeFirst().prefetch().close();
     }
 
@@ -143,7 +159,11 @@ final class ChangeFetcher implements Runnable {
             var evaluation = new FutureTask<>(() -> evaluateEvents(part, prefetch));
             slices.add(new Slice(evaluation, prefetch, fetchedAtNanos));
             if (slices.size() > 1) {
-                resources.getEvaluationPool().execute(evaluation);
+                resources.getEvaluationPool().execute(() -> {
+                    if (evaluatedBytes.get() < resources.getStageBytes()) {
+                        evaluation.run();
+                    }
+                });
             }
         }
     }
@@ -151,7 +171,21 @@ final class ChangeFetcher implements Runnable {
     private List<StreamEvent> evaluateEvents(List<ChangeEvent> events, IndexOverlay.Prefetch prefetch) {
         List<StreamEvent> evaluated = source.evaluateEvents(events);
         StreamEvent.prefetchRecords(evaluated, prefetch);
+        evaluatedBytes.addAndGet(estimateHeapBytes(evaluated, prefetch));
         return evaluated;
+    }
+
+    private static long estimateHeapBytes(List<StreamEvent> events, IndexOverlay.Prefetch prefetch) {
+        long byteCount = prefetch.getHeldBytes();
+        for (StreamEvent event : events) {
+            if (event instanceof EvaluatedDocument document) {
+                Bytes record = document.indexRecord();
+                byteCount += (long) EncodedChunk.OBJECT_OVERHEAD_BYTES
+                                * document.rows().size()
+                        + (record == null ? 0 : record.length());
+            }
+        }
+        return byteCount;
     }
 
     private static boolean suggestsBacklog(List<ChangeEvent> events) {

@@ -59,7 +59,7 @@ public final class NodeResources implements AutoCloseable {
     }
 
     /** Returns one stream's memory for evaluation or for appends. */
-    private long getStageBytes() {
+    long getStageBytes() {
         return Math.max(1, settings.memoryBytes() / 3 / Math.max(1, ledStreams.size()));
     }
 

@@ -43,11 +43,16 @@ public final class ChunkComparison {
     private final ChunkDigest digest;
     private final IndexOverlay.RangeView index;
     private final int maxIndexCount;
+    private final long maxIndexBytes;
     private final List<Mismatch> mismatches = new ArrayList<>();
     private Bytes end;
 
-    /** A chunk takes several pages if the index has about {@code pageBytes} more entries for its keys than the source. */
-    ChunkComparison(ChunkDigest digest, IndexOverlay.RangeView index, long pageBytes) {
+    /**
+     * A chunk takes several pages if the index has about {@code pageBytes} more entries for its keys than the source, or
+     * records of more than {@code maxIndexBytes}.
+     */
+    ChunkComparison(ChunkDigest digest, IndexOverlay.RangeView index, long pageBytes, long maxIndexBytes) {
+        this.maxIndexBytes = maxIndexBytes;
         this.digest = digest;
         this.index = index;
         maxIndexCount = digest.scannedCount() + 1 + (int) (pageBytes / EncodedChunk.OBJECT_OVERHEAD_BYTES);
@@ -60,7 +65,7 @@ public final class ChunkComparison {
 
     /** Reads the index, and returns the numbers of the chunk's documents whose rows are needed. */
     public BitSet compareHashes() {
-        IndexOverlay.Page page = index.readPage(maxIndexCount);
+        IndexOverlay.Page page = index.readPage(maxIndexCount, maxIndexBytes);
         end = page.end();
         Deque<Map.Entry<Bytes, Bytes>> indexed = new ArrayDeque<>(page.entries().entrySet());
         var selection = new BitSet();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkComparison.Difference;
@@ -120,7 +121,7 @@ final class ChunkScan {
     ChunkComparison beginComparison(IndexOverlay index, long pageBytes) {
         phase = Phase.COMPARING;
         reservedBytes = getMaxPageBytes(pageBytes);
-        return new ChunkComparison(getDigest(), index.openRange(start, end), pageBytes);
+        return new ChunkComparison(getDigest(), index.openRange(start, end), pageBytes, reservedBytes);
     }
 
     void holdPage(ChunkComparison.Page page) {
@@ -193,6 +194,12 @@ final class ChunkScan {
         long size = EncodedChunk.OBJECT_OVERHEAD_BYTES;
         for (Row row : difference.rows()) {
             size += row.data().length();
+        }
+        Bytes previous = difference.previous();
+        if (previous != null) {
+            int removeCount = Math.max(
+                    0, IndexRecords.countRows(previous) - difference.rows().size());
+            size += previous.length() + (long) removeCount * EncodedChunk.OBJECT_OVERHEAD_BYTES;
         }
         return size;
     }

@@ -18,7 +18,7 @@ public record KeyProbe(String collection, IndexOverlay.RangeView index, int maxK
 
     /** Blocks, and can run on any thread. {@code findMissingKeys} takes the collection and ascending keys. */
     public Result compareKeys(BiFunction<String, List<DocumentKey>, List<DocumentKey>> findMissingKeys) {
-        IndexOverlay.Page page = index.readPage(maxKeyCount);
+        IndexOverlay.Page page = index.readKeys(maxKeyCount);
         List<DocumentKey> keys = page.entries().keySet().stream()
                 .limit(maxKeyCount)
                 .map(IndexKeys::decodeDocumentKey)

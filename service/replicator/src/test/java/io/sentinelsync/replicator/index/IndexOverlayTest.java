@@ -3,11 +3,14 @@ package io.sentinelsync.replicator.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.DocumentKey;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -78,8 +81,45 @@ final class IndexOverlayTest implements IndexReader {
         overlay.finishEntry();
         overlay.addChange(new IndexChange(keys.get(3), SECOND));
 
-        assertThat(overlay.openRange(keys.get(1), keys.get(4)).readPage(10).entries())
+        assertThat(overlay.openRange(keys.get(1), keys.get(4))
+                        .readPage(10, 1000)
+                        .entries())
                 .isEqualTo(Map.of(keys.get(1), SECOND, keys.get(3), SECOND));
+    }
+
+    @Test
+    void pageThatItsByteLimitShortensEndsBeforeTheUnreadKeys() {
+        List<Bytes> keys = Stream.of(1, 2, 3, 4)
+                .map(id -> IndexKeys.encodeDocumentKey("orders", DocumentKey.fromBsonValue(new BsonInt32(id))))
+                .toList();
+        Bytes end = IndexKeys.encodeDocumentKey("orders", DocumentKey.AFTER_ALL);
+        keys.forEach(key -> commitChange(key, Bytes.wrap(new byte[600])));
+        overlay.addChange(new IndexChange(keys.get(3), SECOND));
+        IndexOverlay.RangeView range = overlay.openRange(keys.get(0), end);
+
+        IndexOverlay.Page page = range.readPage(10, 1000);
+
+        assertThat(page.entries().keySet()).isEqualTo(Set.copyOf(keys.subList(0, 2)));
+        assertThat(page.end()).isGreaterThan(keys.get(1)).isLessThanOrEqualTo(keys.get(2));
+        assertThat(range.readPage(10, 1).entries()).containsOnlyKeys(keys.get(0));
+        assertThat(range.readKeys(10).entries()).containsOnlyKeys(keys);
+        assertThat(range.readKeys(10).end()).isEqualTo(end);
+    }
+
+    @Test
+    void prefetchOmitsValuesBeyondItsByteLimit() {
+        Bytes value = Bytes.wrap(new byte[40_000]);
+        List<Bytes> keys = Stream.of("a", "b", "c", "d").map(Bytes::fromUtf8).toList();
+        keys.forEach(key -> commitChange(key, value));
+        try (IndexOverlay.Prefetch prefetch = overlay.openPrefetch()) {
+            keys.forEach(key -> prefetch.readValue(key, null));
+            overlay.setPrefetch(prefetch);
+            readCount = 0;
+
+            assertThat(keys).map(overlay::readValue).containsOnly(value);
+            assertThat(readCount).as("values that the prefetch does not hold").isEqualTo(3);
+            assertThat(prefetch.isTruncated()).isTrue();
+        }
     }
 
     private IndexOverlay.Prefetch prefetchKey() {

@@ -2,13 +2,14 @@ package io.sentinelsync.replicator.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
+import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -18,7 +19,7 @@ import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.bson.BsonInt32;
@@ -33,11 +34,7 @@ class ChunkScanTest {
     void stopsMergeAfterDocumentWhoseRowsFarExceedPageSize() {
         // The index has the deleted documents 1 and 5, and the chunk has 2, 4 and 6.
         Bytes record = IndexRecords.encodeRejection("cause");
-        var records = new TreeMap<>(Map.of(encodeKey(1), record, encodeKey(5), record));
-        var index = new IndexOverlay(Reflection.newProxy(
-                IndexReader.class,
-                (proxy, method, arguments) ->
-                        new TreeMap<>(records.subMap((Bytes) arguments[0], (Bytes) arguments[1]))));
+        IndexOverlay index = createIndex(record, 1, 5);
         var ranges = new PendingRanges();
         ranges.addRange(RANGE);
         EncodedChunk chunk = encodeChunk(100, 2, 4, 6);
@@ -74,6 +71,58 @@ class ChunkScanTest {
 
         assertThat(digest.rowBytes()).isLessThan(40 << 20);
         assertThat(digest.getEndKey()).isEqualTo(encodeKey(digest.scannedCount()));
+    }
+
+    @Test
+    void removesEveryDroppedDocumentInPagesOfBoundedSize() {
+        Bytes record = IndexRecords.encodeRows(IntStream.range(0, 2000)
+                .mapToObj(reader -> new Row("reader" + reader, Bytes.fromUtf8("id"), Bytes.EMPTY, 1))
+                .toList());
+        IndexOverlay index = createIndex(record, IntStream.range(0, 50).toArray());
+        var ranges = new PendingRanges();
+        ranges.addRange(RANGE);
+        var scan = new ChunkScan(1, new SentinelId(1, 1, 1), List.of(RANGE));
+        scan.holdDigest(encodeChunk(1).createDigest(new NodeId("worker"), 1, RANGE), 0);
+
+        List<Bytes> removedKeys = new ArrayList<>();
+        for (boolean isMerged = false; !isMerged; ) {
+            if (scan.getPhase() == ChunkScan.Phase.RECEIVED) {
+                ChunkComparison comparison = scan.beginComparison(index, PAGE_BYTES);
+                assertThat(comparison.compareHashes().isEmpty()).isTrue();
+                ChunkComparison.Page page = comparison.attachRows(Bytes.EMPTY);
+                assertThat(page.differences().size() * record.length())
+                        .isLessThanOrEqualTo(PAGE_BYTES + record.length());
+                scan.holdPage(page);
+            }
+            int previousCount = removedKeys.size();
+            isMerged = scan.mergeDifferences(ranges, PAGE_BYTES, difference -> removedKeys.add(difference.indexKey()));
+            assertThat(removedKeys.size() - previousCount)
+                    .as("documents in one merge")
+                    .isLessThanOrEqualTo(2);
+        }
+
+        assertThat(removedKeys)
+                .isEqualTo(IntStream.range(0, 50)
+                        .mapToObj(ChunkScanTest::encodeKey)
+                        .toList());
+    }
+
+    private static IndexOverlay createIndex(Bytes record, int... ids) {
+        NavigableMap<Bytes, Bytes> records = new TreeMap<>();
+        IntStream.of(ids).forEach(id -> records.put(encodeKey(id), record));
+        return new IndexOverlay(new IndexReader() {
+            @Override
+            public Bytes readValue(Bytes key) {
+                return records.get(key);
+            }
+
+            @Override
+            public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
+                NavigableMap<Bytes, Bytes> range = new TreeMap<>();
+                Iterables.limit(records.subMap(start, end).keySet(), maxCount).forEach(key -> range.put(key, record));
+                return range;
+            }
+        });
     }
 
     private static EncodedChunk encodeChunk(int bucketCount, int... ids) {
