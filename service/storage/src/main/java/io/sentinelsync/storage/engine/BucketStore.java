@@ -171,6 +171,23 @@ public final class BucketStore implements AutoCloseable {
         });
     }
 
+    /**
+     * Appends to the imported buckets the operations that the feed has delivered since {@link #beginImport}. Requires every
+     * chunk. The feed continues meanwhile, so a call before {@link #finishImport} shortens that method's pause.
+     */
+    public void applyStagedTails(BitSet imported) {
+        for (int partition : imported.stream().toArray()) {
+            var staged = new StagedTails(partition);
+            while (!staged.isExhausted()) {
+                writeLocked(batch -> {
+                    List<BucketKeys> bucketsToCheck = staged.moveRecords(database, batch, headWrites);
+                    batch.commit();
+                    bucketsToCheck.forEach(keys -> sealLongTail(batch, keys));
+                });
+            }
+        }
+    }
+
     /** Makes {@code imported} complete. Requires every chunk, and the feed to have reached the export's head. */
     public void finishImport(BitSet imported) {
         writeLocked(batch -> {
@@ -179,6 +196,7 @@ public final class BucketStore implements AutoCloseable {
                             .allMatch(partition -> partitions.acceptsOperation(partition, head.lastOpId() + 1)),
                     "head=%s is below the head of the export",
                     head);
+            applyStagedTails(imported);
             BitSet complete = partitions.getComplete();
             complete.or(imported);
             commitPartitions(

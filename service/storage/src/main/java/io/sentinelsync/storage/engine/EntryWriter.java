@@ -22,6 +22,7 @@ final class EntryWriter {
     private static final class Tail {
         final BucketKeys keys;
         final BinaryWriter records = new BinaryWriter(IndexEntry.ENCODED_BYTES);
+        long firstOpId;
         int entryCount;
 
         Tail(String bucket) {
@@ -49,9 +50,12 @@ final class EntryWriter {
         writePayloads(operations, packLog);
         List<BucketKeys> bucketsToCheck = new ArrayList<>();
         for (Tail tail : tails.join()) {
+            if (!partitions.isComplete(tail.keys.getPartition())) {
+                StagedTails.stageRecords(batch, tail.keys, tail.firstOpId, tail.records.toArray());
+                continue;
+            }
             batch.merge(Families.HEADS, tail.keys.getHeadKey(), tail.records.toArray());
-            if (headWrites.recordAppend(tail.keys, tail.entryCount)
-                    && partitions.isComplete(tail.keys.getPartition())) {
+            if (headWrites.recordAppend(tail.keys, tail.entryCount)) {
                 bucketsToCheck.add(tail.keys);
             }
         }
@@ -111,7 +115,9 @@ final class EntryWriter {
             Tail tail = tails.computeIfAbsent(operation.bucket(), Tail::new);
             if (partitions.acceptsOperation(tail.keys.getPartition(), operation.opId())) {
                 BucketHead.writeTailRecord(IndexEntry.fromOperation(operation), tail.records);
-                tail.entryCount++;
+                if (tail.entryCount++ == 0) {
+                    tail.firstOpId = operation.opId();
+                }
             }
         }
         return tails.values().stream()

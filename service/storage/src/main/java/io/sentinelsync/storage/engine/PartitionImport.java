@@ -1,10 +1,8 @@
 package io.sentinelsync.storage.engine;
 
 import io.sentinelsync.core.BinaryReader;
-import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.rocksdb.RocksBatch;
 import io.sentinelsync.rocksdb.RocksFamily;
 import io.sentinelsync.rocksdb.RocksFileWriter;
 import io.sentinelsync.rocksdb.RocksStore;
@@ -63,7 +61,8 @@ public final class PartitionImport implements AutoCloseable {
         }
         if (!batched.isEmpty()) {
             store.writeLocked(batch -> {
-                batched.forEach(record -> writeToBatch(record, batch));
+                batched.forEach(record -> batch.put(
+                        record.family(), record.key().toArray(), record.value().toArray()));
                 batch.commit();
             });
         }
@@ -117,19 +116,5 @@ public final class PartitionImport implements AutoCloseable {
         }
         file.commit();
         close();
-    }
-
-    private void writeToBatch(StoredRecord record, RocksBatch batch) {
-        byte[] value = record.value().toArray();
-        byte[] newerTailRecords = record.family().equals(Families.HEADS)
-                ? database.get(Families.HEADS, record.key().toArray())
-                : null;
-        if (newerTailRecords != null) {
-            value = new BinaryWriter()
-                    .writeRaw(Bytes.wrap(value))
-                    .writeRaw(Bytes.wrap(newerTailRecords))
-                    .toArray();
-        }
-        batch.put(record.family(), record.key().toArray(), value);
     }
 }

@@ -113,6 +113,36 @@ class PartitionCopyTest {
         checkBucket(target, "a");
     }
 
+    @Test
+    void keepsHeadShortWhileTheFeedAppendsToAnImportedBucket() {
+        BitSet partitions = getPartitionOf("a");
+        model.putRow("a", 0, 10);
+        source.applyEntry(model.commitEntry(true));
+        transferPartitions(partitions);
+        for (int entryCount = 0; entryCount < 300; entryCount++) {
+            IntStream.range(0, 100).forEach(row -> model.putRow("a", row, 10));
+            target.applyEntry(model.commitEntry(true));
+            assertThat(readTailLength("a")).isLessThan(2 * EngineLimits.DEFAULT.tailEntryCount());
+            if (entryCount == 150) {
+                target.applyStagedTails(partitions);
+            }
+        }
+
+        target.finishImport(partitions);
+
+        assertThat(readTailLength("a")).isLessThan(2 * EngineLimits.DEFAULT.tailEntryCount());
+        checkBucket(target, "a");
+        long checkpointId = model.getHead().checkpointId();
+        new Compactor(target).compactBuckets(new CompactionBounds(checkpointId, checkpointId), Integer.MAX_VALUE);
+        assertThat(countKeys(target.getDatabase(), Families.HISTORY)).isZero();
+    }
+
+    private int readTailLength(String bucket) {
+        return BucketHead.readFrom(target.getDatabase(), new BucketKeys(bucket))
+                .tail
+                .size();
+    }
+
     private BucketStore openStore(String name) {
         return BucketStore.open(resources, directory.resolve(name), EngineLimits.DEFAULT);
     }
