@@ -25,6 +25,9 @@ public final class PartitionExport implements AutoCloseable {
     private static final int FIRST_VERSION = 1;
     private static final int MAX_REMEMBERED_ROWS = 20_000;
 
+    /** A chunk that, unlike the empty one, does not end the export. */
+    public static final Bytes NO_RECORDS = Bytes.wrap(new byte[] {FIRST_VERSION});
+
     private record KeyRange(RocksFamily family, int partition, Bytes startKey) {}
 
     private record PackedEntry(BucketKeys keys, IndexEntry entry) {}

@@ -9,14 +9,19 @@ import io.sentinelsync.storage.engine.PartitionSets;
 import io.sentinelsync.storage.protocol.StorageMethods;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** The sessions through which peers copy partitions from this node. Thread-safe and blocking. */
 final class CopySource {
+    /** A request with this chunk index only keeps its session open. Releases up to 0.4.0 refuse it without an effect. */
+    static final long KEEPALIVE_INDEX = -1;
+
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_CHUNK_BYTES = 512 << 10;
 
@@ -26,8 +31,13 @@ final class CopySource {
      */
     private static final long SESSION_BYTES = 64 << 20;
 
+    /** {@code throttledChunks} holds the chunk that has been read and waits for the throttle, if there is one. */
     private record Session(
-            BucketStore store, PartitionExport export, AtomicLong nextChunkIndex, AtomicLong usedAtNanos) {}
+            BucketStore store,
+            PartitionExport export,
+            AtomicLong nextChunkIndex,
+            AtomicLong usedAtNanos,
+            Queue<Bytes> throttledChunks) {}
 
     private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
     private final CopyThrottle throttle;
@@ -52,23 +62,37 @@ final class CopySource {
                     "The replica has none of the %d requested partitions.".formatted(requested.size()));
         }
         long sessionId = ThreadLocalRandom.current().nextLong();
-        sessions.put(sessionId, new Session(store, export, new AtomicLong(), new AtomicLong(System.nanoTime())));
+        sessions.put(
+                sessionId,
+                new Session(
+                        store,
+                        export,
+                        new AtomicLong(),
+                        new AtomicLong(System.nanoTime()),
+                        new ConcurrentLinkedQueue<>()));
         return new StorageMethods.CopySession(sessionId, PartitionSets.toSet(export.getPartitions()), export.getHead());
     }
 
     Bytes readChunk(StorageMethods.ChunkRequest request) {
         Session session = sessions.get(request.sessionId());
+        boolean isKeepalive = request.chunkIndex() == KEEPALIVE_INDEX;
         if (session == null
-                || !session.nextChunkIndex().compareAndSet(request.chunkIndex(), request.chunkIndex() + 1)) {
+                || !(isKeepalive
+                        || session.nextChunkIndex().compareAndSet(request.chunkIndex(), request.chunkIndex() + 1))) {
             throw new ServiceException(
                     StorageError.REPLICA_UNAVAILABLE, "The copy session of %s has expired.".formatted(request));
         }
         session.usedAtNanos().set(System.nanoTime());
-        Bytes chunk = session.export().readChunk(chunkBytes);
+        if (isKeepalive) {
+            return PartitionExport.NO_RECORDS;
+        }
+        Bytes throttled = session.throttledChunks().poll();
+        Bytes chunk = throttled != null ? throttled : session.export().readChunk(chunkBytes);
         if (chunk.length() == 0) {
             closeSessionsIf(session::equals);
-        } else {
-            throttle.acquireBytes(chunk.length());
+        } else if (!throttle.tryAcquireBytes(chunk.length())) {
+            session.throttledChunks().add(chunk);
+            return PartitionExport.NO_RECORDS;
         }
         return chunk;
     }

@@ -170,6 +170,7 @@ final class PartitionCopier {
                 // Throws once the replica is closed.
                 replicaInvoker.accept(follower::updateSubscription);
             }
+            store.applyStagedTails(partitions);
             // The first flush keeps the window short in which the copy is reported but not durable.
             store.flush();
             replicaInvoker.accept(() -> store.finishImport(partitions));
@@ -226,7 +227,10 @@ final class PartitionCopier {
                             StorageError.REPLICA_UNAVAILABLE,
                             "The disk of node=%s is nearly full.".formatted(cluster.nodeId()));
                 }
-                environment.importThrottle.acquireBytes(chunk.length());
+                while (!environment.importThrottle.tryAcquireBytes(chunk.length())) {
+                    // The request for the next chunk reports an expired session.
+                    Futures.ignoreResult(requestChunk.apply(CopySource.KEEPALIVE_INDEX));
+                }
                 CompletableFuture<Bytes> nextChunk = requestChunk.apply(chunkIndex);
                 partitionImport.importChunk(chunk);
                 environment.copiedBytes.increment(chunk.length());
