@@ -28,7 +28,6 @@ public final class RowCountEstimator {
     private static final long SAMPLE_BYTES = 64 << 10;
     private static final int MAX_SAMPLES_PER_COLLECTION = 256;
     private static final int MAX_SAMPLE_COUNT = 4096;
-    private static final int PAGE_LENGTH = 256;
     /** A half whose bytes are underestimated keeps this share, which bounds its weight. */
     private static final double MIN_SHARE = 0.01;
 
@@ -93,15 +92,13 @@ public final class RowCountEstimator {
     }
 
     private void countRange(Bytes start, Bytes end, double weight) {
-        NavigableMap<Bytes, Bytes> page = index.readRange(start, end, PAGE_LENGTH);
-        while (!page.isEmpty()) {
-            page.values().stream()
-                    .flatMap(record -> IndexRecords.decodeRows(record).keySet().stream()
-                            .flatMap(row -> OutputTable.streamCounted(row.bucket(), RowKey.decodeTable(row.rowKey())))
-                            .distinct())
+        index.visitRange(start, end, (key, record) -> {
+            IndexRecords.decodeRows(record).keySet().stream()
+                    .flatMap(row -> OutputTable.streamCounted(row.bucket(), RowKey.decodeTable(row.rowKey())))
+                    .distinct()
                     .forEach(table -> rowCounts.merge(table, weight, Double::sum));
-            page = index.readRange(IndexKeys.getSuccessor(page.lastKey()), end, PAGE_LENGTH);
-        }
+            return true;
+        });
     }
 
     /** Returns the mean of two keys that are read as fractions in base 256. The keys start with the same nonzero byte. */

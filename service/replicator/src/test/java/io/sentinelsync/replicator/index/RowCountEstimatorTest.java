@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -91,6 +92,14 @@ class RowCountEstimatorTest implements IndexReader {
         NavigableMap<Bytes, Bytes> entries = index.readRange(start, end, maxCount);
         readEntryCount += entries.size();
         return entries;
+    }
+
+    @Override
+    public void visitRange(Bytes start, Bytes end, BiPredicate<Bytes, Bytes> visitor) {
+        index.visitRange(start, end, (key, value) -> {
+            readEntryCount++;
+            return visitor.test(key, value);
+        });
     }
 
     private IndexChange createChange(String collection, long key, String table, String... buckets) {
