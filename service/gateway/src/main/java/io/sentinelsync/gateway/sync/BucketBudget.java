@@ -5,7 +5,7 @@ import io.sentinelsync.gateway.GatewayLimits;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Limits, over all rule sets of a node, the memory of the sessions' bucket sets and the work of resolving large ones. A
+ * Limits, over all rule sets of a node, the memory of the sessions' bucket sets and of the lookups' rows, and the work of resolving large sets. A
  * part of the memory is reserved for small sessions, and the work limit does not apply to them, so large sessions
  * cannot lock them out. Thread-safe.
  */
@@ -42,14 +42,22 @@ public final class BucketBudget {
 
     /** Changes one session's reservation. Throws LIMIT_EXCEEDED, and changes nothing, if an increase does not fit. */
     void resizeReservation(long previousCount, long newCount) {
-        long limit = newCount > MAX_SMALL_BUCKET_COUNT ? maxBuckets - maxBuckets / 4 : maxBuckets;
-        long increase = newCount - previousCount;
-        if (reservedCount.addAndGet(increase) > limit && increase > 0) {
-            reservedCount.addAndGet(-increase);
+        if (!tryResizeReservation(previousCount, newCount)) {
             throw GatewayError.LIMIT_EXCEEDED.createException(
                     "This node cannot hold a connection with bucketCount=%d within maxBuckets=%d. Retry at another node."
                             .formatted(newCount, maxBuckets));
         }
+    }
+
+    /** Changes the reservation of one session or lookup. Returns false, and changes nothing, if an increase does not fit. */
+    boolean tryResizeReservation(long previousCount, long newCount) {
+        long limit = newCount > MAX_SMALL_BUCKET_COUNT ? maxBuckets - maxBuckets / 4 : maxBuckets;
+        long increase = newCount - previousCount;
+        if (reservedCount.addAndGet(increase) > limit && increase > 0) {
+            reservedCount.addAndGet(-increase);
+            return false;
+        }
+        return true;
     }
 
     boolean allowsLargeResolution() {

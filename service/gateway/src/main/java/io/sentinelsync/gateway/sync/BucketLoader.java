@@ -31,15 +31,21 @@ final class BucketLoader {
     private record Batch(ReadPoint point, List<BucketState> buckets) {}
 
     private final BucketReader storage;
+    private final BucketBudget budget;
     private final SessionScheduler scheduler;
     private final Consumer<Throwable> failureListener;
     private final Queue<Batch> waitingBatches = new ArrayDeque<>();
     private final List<Batch> failedBatches = new ArrayList<>();
     private int activeBucketCount;
 
-    BucketLoader(BucketReader storage, SessionScheduler scheduler, Consumer<Throwable> failureListener) {
+    BucketLoader(
+            BucketReader storage,
+            BucketBudget budget,
+            SessionScheduler scheduler,
+            Consumer<Throwable> failureListener) {
         this.failureListener = failureListener;
         this.storage = storage;
+        this.budget = budget;
         this.scheduler = scheduler;
     }
 
@@ -80,11 +86,15 @@ final class BucketLoader {
                 .map(BucketState::getName)
                 .collect(Collectors.partitioningBy(Buckets::isLookup));
         var summaries = storage.readSummaries(batch.point(), requireNonNull(namesByIsLookup.get(false)));
-        var rows = LookupRows.readBuckets(storage, batch.point(), requireNonNull(namesByIsLookup.get(true)));
+        var rows = LookupRows.readBuckets(storage, batch.point(), requireNonNull(namesByIsLookup.get(true)), budget);
         Futures.onCompletion(
                 CompletableFuture.allOf(summaries, rows),
                 (ignored, failure) -> {
                     activeBucketCount -= batch.buckets().size();
+                    if (!rows.isCompletedExceptionally()) {
+                        // The buckets reserve the rows that they keep.
+                        rows.join().values().forEach(LookupRows::releaseMemory);
+                    }
                     if (failure == null) {
                         completeBatch(batch, summaries.join(), rows.join());
                     } else {

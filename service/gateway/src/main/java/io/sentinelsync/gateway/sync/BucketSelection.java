@@ -84,7 +84,7 @@ final class BucketSelection {
         }
         for (BucketState lookup : lookups) {
             BucketSummary summary = lookup.findSummary(checkpointId);
-            if (summary == null || summary.lastOpId() > resolvedCheckpointId) {
+            if (summary == null || lookup.hasDroppedRows() || summary.lastOpId() > resolvedCheckpointId) {
                 return checkpointId == resolvedCheckpointId;
             }
         }

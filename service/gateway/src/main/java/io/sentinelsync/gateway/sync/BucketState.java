@@ -7,6 +7,7 @@ import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.stream.Operation;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +51,10 @@ final class BucketState {
     private long baseOpId;
     /** A lookup bucket's rows through {@code baseOpId}. */
     private @Nullable LookupRows baseRows;
+    /** The last result of {@link #findRows}, through {@code sharedRowsOpId}, so that waiting transfers hold one copy. */
+    private @Nullable WeakReference<LookupRows> sharedRows;
+
+    private long sharedRowsOpId;
 
     private @Nullable ArrayDeque<Operation> recentOperations;
     /**
@@ -111,13 +116,27 @@ final class BucketState {
         checksum = 0;
         count = 0;
         baseOpId = 0;
-        baseRows = Buckets.isLookup(name) ? new LookupRows(false) : null;
+        releaseRows();
+        baseRows = Buckets.isLookup(name) ? new LookupRows(false, view.getBucketBudget()) : null;
+        sharedRows = null;
         recentOperations = null;
         sharedLines = null;
     }
 
     void cancelLoad() {
         subscriptionPoint = null;
+        releaseRows();
+    }
+
+    /** Returns whether this lookup has exceeded a limit, so that its summary does not show every change. */
+    boolean hasDroppedRows() {
+        return baseRows != null && baseRows.hasDroppedRows();
+    }
+
+    private void releaseRows() {
+        if (baseRows != null) {
+            baseRows.releaseMemory();
+        }
     }
 
     void completeLoad(BucketSummary summary, @Nullable LookupRows rows) {
@@ -128,6 +147,14 @@ final class BucketState {
             baseRows.mergeOlder(requireNonNull(rows));
         }
         isLoaded = true;
+        scheduleSubscribersIfDropped();
+    }
+
+    /** The subscribers fail at the next checkpoint and release the bucket, so that a later connection loads it again. */
+    private void scheduleSubscribersIfDropped() {
+        if (hasDroppedRows()) {
+            subscribers.forEach(view::awaitCheckpoint);
+        }
     }
 
     void appendOperation(Operation operation) {
@@ -146,8 +173,9 @@ final class BucketState {
     void evictOldestOperation() {
         Operation operation = requireNonNull(recentOperations).remove();
         baseOpId = operation.opId();
-        if (baseRows != null) {
+        if (baseRows != null && !baseRows.hasDroppedRows()) {
             baseRows.applyOperation(operation);
+            scheduleSubscribersIfDropped();
         }
         if (recentOperations.isEmpty()) {
             recentOperations = null;
@@ -177,10 +205,14 @@ final class BucketState {
 
     @Nullable
     LookupRows findRows(long checkpointId) {
-        if (!isLoaded || checkpointId < baseOpId) {
+        BucketSummary summary = findSummary(checkpointId);
+        if (summary == null) {
             return null;
         }
-
+        LookupRows shared = sharedRows == null ? null : sharedRows.get();
+        if (shared != null && sharedRowsOpId == summary.lastOpId() && !hasDroppedRows()) {
+            return shared;
+        }
         var rows = new LookupRows(false);
         rows.mergeOlder(requireNonNull(baseRows));
         if (recentOperations != null) {
@@ -188,6 +220,8 @@ final class BucketState {
                     .takeWhile(operation -> operation.opId() <= checkpointId)
                     .forEach(rows::applyOperation);
         }
+        sharedRows = new WeakReference<>(rows);
+        sharedRowsOpId = summary.lastOpId();
         return rows;
     }
 

@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.sync;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.gateway.protocol.CheckpointLine;
 import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.gateway.protocol.SyncLine;
@@ -178,13 +179,23 @@ final class CheckpointTransfer {
             return resolveBuckets();
         }
         hasReadLookups = true;
-        session.awaitRead(
-                LookupRows.readBuckets(session.getActor().getEnvironment().storage(), point, names),
-                rowsByLookup::putAll);
+        var read = LookupRows.readBuckets(
+                session.getActor().getEnvironment().storage(), point, names, view.getBucketBudget());
+        // The resolution follows at once. Unlike its handler, this runs even if the session has closed.
+        Futures.onCompletion(
+                read,
+                (rows, failure) -> {
+                    if (failure == null) {
+                        rows.values().forEach(LookupRows::releaseMemory);
+                    }
+                },
+                session.getActor().getScheduler());
+        session.awaitRead(read, rowsByLookup::putAll);
         return Result.READING;
     }
 
     private Result collectSummaries() {
+        rowsByLookup.clear();
         List<BucketCursor> cursors = selection.getCursors();
         if (summaries != null) {
             return announceCheckpoint(summaries);

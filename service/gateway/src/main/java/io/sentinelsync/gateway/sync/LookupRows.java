@@ -19,7 +19,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a lookup bucket, or changes to them: a removed row stays as a tombstone until {@link #mergeOlder}. */
+/**
+ * The rows of a lookup bucket, or changes to them: a removed row stays as a tombstone until {@link #mergeOlder}. With a
+ * budget, rows are kept only while it has room for them, and the owner must call {@link #releaseMemory}.
+ */
 public final class LookupRows {
     static final int MAX_ROW_COUNT = 100_000;
 
@@ -28,24 +31,49 @@ public final class LookupRows {
 
     private static final int PAGE_BYTES = 1 << 20;
 
-    private final Map<Bytes, @Nullable Bytes> rows = new LinkedHashMap<>(2);
+    /** The map's entry and slot, two {@link Bytes} and the headers of their arrays. */
+    private static final int ROW_OVERHEAD_BYTES = 144;
+
+    private Map<Bytes, @Nullable Bytes> rows = new LinkedHashMap<>(2);
+    private @Nullable BucketBudget budget;
+    private long heapBytes;
+    private long reservedBucketCount;
+    private boolean isOverBudget;
     private boolean isComplete;
     private boolean isTruncated;
     private long lastReadOpId;
 
     LookupRows(boolean isComplete) {
+        this(isComplete, null);
+    }
+
+    LookupRows(boolean isComplete, @Nullable BucketBudget budget) {
         this.isComplete = isComplete;
+        this.budget = budget;
     }
 
     /** Reads each of {@code buckets} at {@code point}. The read of a bucket stops once it exceeds MAX_REPLAYED_ROW_COUNT. */
     public static CompletableFuture<Map<String, LookupRows>> readBuckets(
             BucketReader storage, ReadPoint point, List<String> buckets) {
-        Map<String, LookupRows> result = Maps.toMap(buckets, bucket -> new LookupRows(true));
+        return readBuckets(storage, point, buckets, null);
+    }
+
+    /** Also stops the read of a bucket that exceeds {@code budget}. A failed read releases its memory. */
+    static CompletableFuture<Map<String, LookupRows>> readBuckets(
+            BucketReader storage, ReadPoint point, List<String> buckets, @Nullable BucketBudget budget) {
+        Map<String, LookupRows> result = Maps.toMap(buckets, bucket -> new LookupRows(true, budget));
         return readRanges(
-                storage,
-                point,
-                buckets.stream().map(bucket -> new BucketRange(bucket, 0)).toList(),
-                result);
+                        storage,
+                        point,
+                        buckets.stream()
+                                .map(bucket -> new BucketRange(bucket, 0))
+                                .toList(),
+                        result)
+                .whenComplete((rows, failure) -> {
+                    if (failure != null) {
+                        result.values().forEach(LookupRows::releaseMemory);
+                    }
+                });
     }
 
     private static CompletableFuture<Map<String, LookupRows>> readRanges(
@@ -59,7 +87,7 @@ public final class LookupRows {
                 LookupRows bucketRows = requireNonNull(result.get(page.bucket()));
                 page.operations().forEach(bucketRows::applyOperation);
                 bucketRows.lastReadOpId = page.nextAfter();
-                if (page.hasMore() && !bucketRows.isTruncated) {
+                if (page.hasMore() && !bucketRows.hasDroppedRows()) {
                     nextRanges.add(page.getNextRange());
                 }
             }
@@ -80,40 +108,55 @@ public final class LookupRows {
         return isTruncated || rows.size() > MAX_ROW_COUNT;
     }
 
-    /** Once an operation has been dropped, the rows exceed the limit for good, so that they are never used. */
+    /** Returns whether an operation was dropped for a limit. That is final, and {@link #getData} then throws. */
+    boolean hasDroppedRows() {
+        return isTruncated || isOverBudget;
+    }
+
+    /** Ends the reservation. The rows stay valid for those who still refer to them. */
+    void releaseMemory() {
+        if (budget != null) {
+            budget.resizeReservation(reservedBucketCount, 0);
+            budget = null;
+        }
+    }
+
     void applyOperation(Operation operation) {
         isTruncated |= rows.size() > MAX_REPLAYED_ROW_COUNT;
-        if (isTruncated) {
+        if (hasDroppedRows()) {
             return;
         }
         // Copies, because a view would keep a whole feed message or page reachable.
         Bytes key = Bytes.wrap(operation.rowKey().toArray());
         switch (operation.kind()) {
-            case PUT -> rows.put(key, Bytes.wrap(operation.data().toArray()));
+            case PUT -> putRow(key, Bytes.wrap(operation.data().toArray()));
             case REMOVE -> {
                 if (isComplete) {
-                    rows.remove(key);
+                    removeRow(key);
                 } else {
-                    rows.put(key, null);
+                    putRow(key, null);
                 }
             }
-            case CLEAR -> rows.clear();
+            case CLEAR -> clearRows();
             case MOVE -> {}
         }
+        updateReservation();
     }
 
     /** Completes these changes with the rows that preceded them. */
     void mergeOlder(LookupRows older) {
         isTruncated |= older.isTruncated;
+        isOverBudget |= older.isOverBudget;
         older.rows.forEach((key, data) -> {
             if (!rows.containsKey(key)) {
-                rows.put(key, data);
+                putRow(key, data);
             }
         });
         if (!isTruncated) {
-            rows.values().removeIf(Objects::isNull);
+            List.copyOf(Maps.filterValues(rows, Objects::isNull).keySet()).forEach(this::removeRow);
         }
         isComplete = true;
+        updateReservation();
     }
 
     public List<Bytes> getData(String bucket) {
@@ -122,8 +165,54 @@ public final class LookupRows {
                     "The lookup %s has more than %d rows. Remedy: narrow its subquery."
                             .formatted(bucket, MAX_ROW_COUNT));
         }
+        if (isOverBudget) {
+            throw GatewayError.LIMIT_EXCEEDED.createException(
+                    "This node cannot hold the rows of the lookup %s within maxBuckets. Retry at another node."
+                            .formatted(bucket));
+        }
         List<Bytes> data = new ArrayList<>(rows.size());
         rows.values().forEach(value -> data.add(requireNonNull(value)));
         return data;
+    }
+
+    private void putRow(Bytes key, @Nullable Bytes data) {
+        int previousCount = rows.size();
+        Bytes previous = rows.put(key, data);
+        heapBytes += rows.size() > previousCount ? estimateRowBytes(key, data) : getLength(data) - getLength(previous);
+    }
+
+    private void removeRow(Bytes key) {
+        if (rows.containsKey(key)) {
+            heapBytes -= estimateRowBytes(key, rows.remove(key));
+        }
+    }
+
+    private void clearRows() {
+        rows = new LinkedHashMap<>(2);
+        heapBytes = 0;
+    }
+
+    /** Rounds down, because the reservation of each subscriber covers a few rows. */
+    private void updateReservation() {
+        long bucketCount = isOverBudget ? 0 : heapBytes / BucketBudget.BYTES_PER_BUCKET;
+        if (budget != null && bucketCount != reservedBucketCount) {
+            if (!budget.tryResizeReservation(reservedBucketCount, bucketCount)) {
+                isOverBudget = true;
+                bucketCount = 0;
+                budget.resizeReservation(reservedBucketCount, 0);
+            }
+            reservedBucketCount = bucketCount;
+        }
+        if (isOverBudget) {
+            clearRows();
+        }
+    }
+
+    private static int estimateRowBytes(Bytes key, @Nullable Bytes data) {
+        return ROW_OVERHEAD_BYTES + key.length() + getLength(data);
+    }
+
+    private static int getLength(@Nullable Bytes data) {
+        return data == null ? 0 : data.length();
     }
 }

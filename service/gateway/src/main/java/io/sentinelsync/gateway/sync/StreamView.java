@@ -47,6 +47,7 @@ final class StreamView implements BucketListener {
     private final SessionScheduler scheduler;
     private final Listener listener;
     private final BucketLoader loader;
+    private final BucketBudget bucketBudget;
     private final StreamResolvers resolvers;
     private final RowDecompressor decompressor;
     private final Map<String, BucketState> buckets = new HashMap<>();
@@ -73,7 +74,9 @@ final class StreamView implements BucketListener {
         this.listener = listener;
         this.fanOutPacer = new FanOutPacer(scheduler);
         this.decompressor = environment.decompressorFactory().apply(streamId);
-        this.loader = new BucketLoader(environment.storage(), scheduler, environment.readFailureListener());
+        this.bucketBudget = environment.bucketBudget();
+        this.loader =
+                new BucketLoader(environment.storage(), bucketBudget, scheduler, environment.readFailureListener());
         this.resolvers = new StreamResolvers(environment.rulesCompiler(), scheduler, this::scheduleCheckpointWaiters);
         this.feed = environment.feeds().subscribeBuckets(streamId, scheduler, this);
     }
@@ -84,6 +87,10 @@ final class StreamView implements BucketListener {
 
     RowDecompressor getDecompressor() {
         return decompressor;
+    }
+
+    BucketBudget getBucketBudget() {
+        return bucketBudget;
     }
 
     /** Returns false until the feed has delivered its first head. */

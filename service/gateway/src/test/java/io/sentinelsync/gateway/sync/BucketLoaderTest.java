@@ -38,7 +38,7 @@ class BucketLoaderTest {
         RuleSetActor actor = simulation.actors.get(0);
         StreamView view = actor.getRouter().getView(simulation.firstStream.getId());
         List<Throwable> failures = new ArrayList<>();
-        var loader = new BucketLoader(simulation.cluster, actor.getScheduler(), failures::add);
+        var loader = new BucketLoader(simulation.cluster, simulation.bucketBudget, actor.getScheduler(), failures::add);
         simulation.cluster.setFaultProbability(1);
 
         loader.loadBuckets(
