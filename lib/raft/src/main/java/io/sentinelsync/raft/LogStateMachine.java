@@ -51,6 +51,12 @@ public interface LogStateMachine {
      */
     default void onEntryCommitted(long index, Bytes entry) {}
 
+    /**
+     * Throws if the state is damaged or cannot be written, which postpones the snapshot that would follow and is not fatal.
+     * It may block for long, so it can overlap the other calls.
+     */
+    default void verifyState() {}
+
     /** Returns false to decline leadership transfers and to campaign last. Unlike the calls above, it comes at any time and must not block. */
     default boolean canLead() {
         return true;

@@ -66,6 +66,7 @@ final class RaftSnapshotSender {
         Path directory = parent.resolve("outgoing-" + Long.toHexString(transferId));
         try {
             try {
+                member.getGroup().getStateMachine().verifyState();
                 transferFiles(directory, member.getAdapter().writeRaftSnapshot(directory));
             } finally {
                 Directories.deleteIfExists(directory);

@@ -27,6 +27,7 @@ public final class ListStateMachine implements LogStateMachine {
     final List<String> leadershipEvents = new CopyOnWriteArrayList<>();
     volatile long purgeHold = Long.MAX_VALUE;
     volatile boolean failsApply;
+    volatile Runnable verifier = () -> {};
     volatile boolean isRebuildable;
     public volatile boolean canLead = true;
     public volatile LongSupplier lowestReaderIndex = () -> Long.MAX_VALUE;
@@ -103,6 +104,11 @@ public final class ListStateMachine implements LogStateMachine {
     public void reset() throws IOException {
         Files.deleteIfExists(file);
         loadState();
+    }
+
+    @Override
+    public void verifyState() {
+        verifier.run();
     }
 
     @Override

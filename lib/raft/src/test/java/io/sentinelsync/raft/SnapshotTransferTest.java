@@ -5,8 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -44,6 +47,33 @@ class SnapshotTransferTest {
                     .until(() -> group.getNode(2).state().installCount.get() > 0);
             group.awaitConvergence();
             assertThat(hasDropped).isTrue();
+        }
+    }
+
+    @Test
+    void sendsNoSnapshotOfAStateThatFailsItsVerification() throws IOException {
+        try (var group = new TestGroup(directory, 3, new FaultyNetwork(0), (index, entry) -> {})) {
+            group.commitEntries(12, 1_000_000);
+            await().atMost(TestGroup.TIMEOUT)
+                    .until(() -> group.getNode(0).log().getFirstIndex() > 1
+                            && group.getNode(1).log().getFirstIndex() > 1);
+            group.stopNodes(2);
+            group.wipeDisk(2);
+            var failureCount = new AtomicInteger();
+            List<ListStateMachine> senders =
+                    List.of(group.getNode(0).state(), group.getNode(1).state());
+            senders.forEach(state -> state.verifier = () -> {
+                failureCount.incrementAndGet();
+                throw new IllegalStateException("A block has a checksum mismatch.");
+            });
+
+            group.startNodes(2);
+
+            AtomicInteger installCount = group.getNode(2).state().installCount;
+            await().atMost(TestGroup.TIMEOUT).until(() -> failureCount.get() > 1 || installCount.get() > 0);
+            assertThat(installCount).hasValue(0);
+            senders.forEach(state -> state.verifier = () -> {});
+            group.awaitConvergence();
         }
     }
 }

@@ -49,6 +49,9 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     private volatile KeyFilter keyFilter;
     private volatile boolean isCorrupted;
 
+    /** Set before the first change is dropped. The database then has a prefix of the entries, and refuses reads. */
+    private volatile @Nullable ServiceException writeFailure;
+
     /** Every member fills it, so that a new leader starts with the documents that its predecessor has written. */
     private volatile LocationCache locations = createLocationCache();
 
@@ -68,6 +71,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     @Override
     public @Nullable Bytes readValue(Bytes key) {
+        checkComplete();
         if (!keyFilter.mightContain(key)) {
             return null;
         }
@@ -89,7 +93,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     @Override
     public boolean isKnownUnmoved(Bytes key, @Nullable Bytes record) {
-        return locations.hasSameLocations(key, record);
+        return writeFailure == null && locations.hasSameLocations(key, record);
     }
 
     @Override
@@ -104,6 +108,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     @Override
     public void visitRange(Bytes start, Bytes end, BiPredicate<Bytes, Bytes> visitor) {
+        checkComplete();
         buffer.drainRange(start, end);
         try (RocksCursor cursor = store.openCursor(FAMILY, start.toArray(), end.toArray())) {
             while (cursor.isValid() && visitor.test(Bytes.wrap(cursor.getKey()), Bytes.wrap(cursor.getValue()))) {
@@ -114,23 +119,52 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         }
     }
 
-    /** Applies {@code changes} atomically and in order. They are durable after the next {@link #flush}. */
+    /**
+     * Applies {@code changes} atomically and in order. They are durable after the next {@link #flush}. If the disk is full or
+     * a file is damaged, it drops them and all later ones instead; see {@link #needsReopen}.
+     */
     public void writeChanges(Iterable<IndexChange> changes) {
-        keyFilter.addChanges(changes);
+        if (writeFailure != null) {
+            return;
+        }
+        try {
+            keyFilter.addChanges(changes);
+        } catch (ServiceException e) {
+            recordWriteFailure(e);
+            return;
+        }
         locations.setMaxBytes(locationCacheBytes.getAsLong());
         changes.forEach(locations::applyChange);
     }
 
-    public void flush() {
-        buffer.drainChanges();
+    /** Returns whether the earlier changes are durable. If they are not, the index {@link #needsReopen}. */
+    public boolean flush() {
+        if (writeFailure != null) {
+            return false;
+        }
         try {
+            buffer.drainChanges();
             store.flush();
+            return true;
+        } catch (ServiceException e) {
+            recordWriteFailure(recordCorruption(e));
+            return false;
+        }
+    }
+
+    /** Flushes, reads every file, and throws unless {@link #createCheckpoint} would yield an intact copy. */
+    public void verifyChecksums() {
+        flush();
+        checkComplete();
+        try {
+            store.verifyChecksums();
         } catch (ServiceException e) {
             throw recordCorruption(e);
         }
     }
 
     public void createCheckpoint(Path targetDirectory) {
+        checkComplete();
         buffer.drainChanges();
         store.createCheckpoint(targetDirectory);
     }
@@ -148,6 +182,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         keyFilter = new KeyFilter(opened, FAMILY, buffer, backgroundExecutor, MAX_FILTER_BYTES);
         store = opened;
         isCorrupted = false;
+        writeFailure = null;
     }
 
     public long estimateRangeBytes(Bytes start, Bytes end) {
@@ -164,9 +199,20 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         return isCorrupted;
     }
 
+    /** Returns whether a write has failed, so that the log must be replayed from the last flush into a reopened index. */
+    public boolean needsReopen() {
+        return writeFailure != null;
+    }
+
     @Override
     public void close() {
         store.close();
+    }
+
+    /** Returns whether opening the index again, on a disk with free space, repairs {@code failure}. */
+    public static boolean isRepairable(Throwable failure) {
+        return ServiceException.hasCode(failure, RocksError.DATABASE_CORRUPTED)
+                || ServiceException.hasCode(failure, RocksError.DATABASE_DISK_FULL);
     }
 
     private static LocationCache createLocationCache() {
@@ -218,6 +264,24 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
 
     private void deleteDatabase() throws IOException {
         DurableFiles.deleteDirectory(databaseDirectory, directory.resolve("obsolete"));
+    }
+
+    private void checkComplete() {
+        ServiceException failure = writeFailure;
+        if (failure != null) {
+            throw new ServiceException(
+                    ReplicatorError.STREAM_UNAVAILABLE,
+                    "The document index waits to be reopened. " + failure.getMessage(),
+                    failure);
+        }
+    }
+
+    /** Rethrows a {@code failure} that reopening does not repair, such as an I/O error. */
+    private void recordWriteFailure(ServiceException failure) {
+        if (!isRepairable(failure)) {
+            throw failure;
+        }
+        writeFailure = failure;
     }
 
     private ServiceException recordCorruption(ServiceException failure) {

@@ -117,11 +117,18 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
             if (isDue && appliedIndex > flushedIndex) {
                 unflushedBytes = 0;
                 lastFlushNanos = System.nanoTime();
-                lastFlush =
-                        CompletableFuture.runAsync(index::flush, flushExecutor).thenApply(unused -> appliedIndex);
+                long previousIndex = flushedIndex;
+                lastFlush = CompletableFuture.supplyAsync(
+                        () -> index.flush() ? appliedIndex : previousIndex, flushExecutor);
             }
         }
         return Math.min(flushedIndex, retention.selectPurgeIndex(owner.listLogReaders(), getLogShareBytes()));
+    }
+
+    /** A Raft snapshot copies the index's files without reading their blocks, so it would spread a damaged one. */
+    @Override
+    public void verifyState() {
+        index.verifyChecksums();
     }
 
     @Override

@@ -29,6 +29,7 @@ import io.sentinelsync.replicator.leader.NodeResources;
 import io.sentinelsync.replicator.leader.ReplicatorContext;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.scan.ScanService;
+import io.sentinelsync.rocksdb.RocksError;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.rpc.Rpc;
@@ -225,21 +226,48 @@ public final class ReplicatorService implements AutoCloseable {
     private void openMemberIfAbsent(StreamRecord stream, StreamPlacement placement) throws IOException {
         StreamMember member = members.get(stream.id());
         if (member != null && member.isIndexCorrupted()) {
-            String message =
-                    "The document index on node %s failed a checksum and is rebuilt. Remedy: check the node's disk."
-                            .formatted(cluster.nodeId());
-            context.recordEvent(stream.id(), Reason.of(ReplicatorError.DOCUMENT_INDEX_CORRUPTED, message));
+            recordCorruption(stream.id());
+            closeMember(stream.id());
+        } else if (member != null
+                && member.needsIndexReopen()
+                && !context.diskBudget().isExhausted()) {
+            // Until the disk has room, the member's log and feeds still serve the last checkpoint.
+            LOG.warn(
+                    "The document index of streamId={} found the disk full, and continues from its last flush.",
+                    stream.id());
             closeMember(stream.id());
         }
-        if (!members.containsKey(stream.id())) {
-            storedStreams.add(stream.id());
+        if (members.containsKey(stream.id())) {
+            return;
+        }
+        storedStreams.add(stream.id());
+        try {
             var index = new RocksIndex(
                     rocksResources,
                     getDirectory(stream.id()),
                     context.resources().getBlockingPool(),
                     () -> MemoryBudget.LOCATION_CACHE.getBytes() / Math.max(1, members.size()));
             members.put(stream.id(), StreamMember.open(context, feedServer, index, stream, placement));
+        } catch (ServiceException e) {
+            if (!RocksIndex.isRepairable(e)) {
+                throw e;
+            }
+            LOG.warn(
+                    "{}: The member of streamId={} is opened again in 1 s. {}",
+                    e.getCode(),
+                    stream.id(),
+                    e.getMessage());
+            if (ServiceException.hasCode(e, RocksError.DATABASE_CORRUPTED)) {
+                recordCorruption(stream.id());
+            }
         }
+    }
+
+    private void recordCorruption(StreamId streamId) {
+        String message =
+                "The document index on node %s failed a checksum and is rebuilt. Remedy: check the node's disk."
+                        .formatted(cluster.nodeId());
+        context.recordEvent(streamId, Reason.of(ReplicatorError.DOCUMENT_INDEX_CORRUPTED, message));
     }
 
     private void deleteMember(StreamId streamId) {

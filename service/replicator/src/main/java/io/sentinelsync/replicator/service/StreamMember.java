@@ -196,6 +196,10 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return index.isCorrupted();
     }
 
+    boolean needsIndexReopen() {
+        return index.needsReopen();
+    }
+
     StorageLag measureStorageLag() {
         return storageLag.measureLag(listLogReaders(), System.nanoTime());
     }
@@ -252,7 +256,9 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
 
     @Override
     public boolean canLead() {
-        return context.source().isReachable() && !context.diskBudget().isLow();
+        return !index.needsReopen()
+                && context.source().isReachable()
+                && !context.diskBudget().isLow();
     }
 
     @Override

@@ -1,13 +1,21 @@
 package io.sentinelsync.replicator.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.source.DocumentKey;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +76,54 @@ final class RocksIndexTest {
 
         assertThat(index.readValue(KEY)).isEqualTo(NORTH);
         assertThat(index.isKnownUnmoved(KEY, SOUTH)).isFalse();
+    }
+
+    @Test
+    void verificationFindsDamagedBlockThatNoReadHasNeeded() throws IOException {
+        damageMiddleBlock();
+        assertThat(index.isCorrupted()).isFalse();
+
+        assertThatThrownBy(index::verifyChecksums).matches(RocksIndex::isRepairable);
+
+        assertThat(index.isCorrupted()).isTrue();
+    }
+
+    /** A compaction that meets the damaged block makes RocksDB refuse writes, as a flush on a full disk does. */
+    @Test
+    void refusesReadsAndFlushesInsteadOfThrowingOnceAWriteHasFailed() throws IOException {
+        damageMiddleBlock();
+
+        await().pollInterval(Duration.ofMillis(1)).atMost(Duration.ofMinutes(1)).until(() -> {
+            writeRecords();
+            return !index.flush();
+        });
+        writeRecords();
+
+        assertThat(index.needsReopen()).isTrue();
+        assertThat(index.flush()).isFalse();
+        assertThat(index.isKnownUnmoved(KEY, NORTH)).isFalse();
+        assertThatThrownBy(() -> index.readValue(KEY)).hasMessageContaining("waits to be reopened");
+        assertThatThrownBy(() -> index.readRange(IndexKeys.REJECTIONS_START, IndexKeys.REJECTIONS_END, 1))
+                .hasMessageContaining("waits to be reopened");
+        assertThatThrownBy(index::verifyChecksums).hasMessageContaining("waits to be reopened");
+    }
+
+    private void damageMiddleBlock() throws IOException {
+        writeRecords();
+        assertThat(index.flush()).isTrue();
+        try (DirectoryStream<Path> tables = Files.newDirectoryStream(directory.resolve("stream/index"), "*.sst")) {
+            Path table = Iterables.getOnlyElement(tables);
+            byte[] content = Files.readAllBytes(table);
+            content[content.length / 2] ^= 1;
+            Files.write(table, content, StandardOpenOption.WRITE);
+        }
+    }
+
+    private void writeRecords() {
+        index.writeChanges(IntStream.range(0, 5000)
+                .mapToObj(id -> new IndexChange(
+                        IndexKeys.encodeDocumentKey("orders", DocumentKey.fromBsonValue(new BsonInt32(id))), NORTH))
+                .toList());
     }
 
     private static Bytes createRecord(String bucket) {
