@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.core.Json;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,16 @@ public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim
 
     public String formatSettings() {
         return "audiences=" + audiences + (requiredClaim == null ? "" : " and requiredClaim=\"" + requiredClaim + "\"");
+    }
+
+    /** Returns the policy of the tokens that satisfy both, or empty if they share no audience or require different claims. */
+    public Optional<TokenPolicy> intersectWith(TokenPolicy other) {
+        List<String> common =
+                audiences.stream().filter(other.audiences::contains).toList();
+        String claim = requiredClaim == null ? other.requiredClaim : requiredClaim;
+        return common.isEmpty() || (other.requiredClaim != null && !other.requiredClaim.equals(claim))
+                ? Optional.empty()
+                : Optional.of(new TokenPolicy(common, claim));
     }
 
     public boolean acceptsAudience(List<String> tokenAudiences) {

@@ -86,6 +86,11 @@ final class DeploymentMethods {
     static TokenPolicy selectPolicy(RuleSetState state, Optional<StreamRecord> existing, DeployRequest request) {
         StreamRecord base = existing.orElseGet(state::getLatestVersion);
         List<TokenPolicy> policies = new ArrayList<>(List.of(state.getDeployedPolicy(base)));
+        if (!state.isPolicyTiedToRules()) {
+            state.getDeployedPolicy(base)
+                    .intersectWith(state.tokenPolicy())
+                    .ifPresentOrElse(policy -> policies.set(0, policy), () -> policies.add(state.tokenPolicy()));
+        }
         TokenPolicyChange held = state.getHeldPolicyChange();
         if (held != null && base.id().equals(held.streamId())) {
             policies.add(held.requested());

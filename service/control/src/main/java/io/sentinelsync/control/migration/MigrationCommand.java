@@ -42,8 +42,11 @@ public record MigrationCommand(
         if (change != null && restoresTokenPolicy(state)) {
             TokenPolicy activePolicy = state.active().findLatestTokenPolicy().orElse(change.previous());
             // Users can have obtained tokens that only the new policy accepts, so the reverse change is checked too.
-            TokenPolicyChange reverse =
-                    TokenPolicyChange.checkChange(state.getName(), state.tokenPolicy(), activePolicy, null, users);
+            // It cannot protect them if their version is being discarded, because the active one refuses them anyway.
+            List<RequestContext> protectedUsers =
+                    state.active().findLatestTokenPolicy().isPresent() ? List.of() : users;
+            TokenPolicyChange reverse = TokenPolicyChange.checkChange(
+                    state.getName(), state.tokenPolicy(), activePolicy, null, protectedUsers);
             RuleSetState restored = reverse.holdReason() == null
                     ? state.withTokenPolicy(activePolicy, state.active().id())
                     : state.withPolicyChange(reverse);

@@ -97,6 +97,11 @@ public final class MigrationController implements AutoCloseable {
     }
 
     private void advanceRuleSet(RuleSetState state, double elapsedSeconds) {
+        if (cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_5)
+                && !state.withDeployedPolicies().equals(state)) {
+            commitStep(state, state.withDeployedPolicies());
+            return;
+        }
         RuleSetState next = planners.computeIfAbsent(
                         state.listStreams(),
                         streams -> new MigrationPlanner(

@@ -190,14 +190,20 @@ final class MigrationPlanner {
     }
 
     private static RuleSetState endMigration(RuleSetState state, Migration migration, long finalCheckpointId) {
-        // Once no deployment is left to abort, an applied change of the token policy is final too.
+        // Once no deployment is left to abort, or the active rules have it, an applied change of the token policy is
+        // final.
+        Deployment queued = migration.queued();
+        TokenPolicyChange change = state.policyChange();
+        boolean isChangePending = queued != null
+                && (state.active().findLatestTokenPolicy().isPresent()
+                        || (change != null && queued.stream().id().equals(change.streamId())));
         var ended = new RuleSetState(
                 state.tokenPolicy(),
                 state.active(),
                 null,
                 Math.max(state.checkpointLowerBound(), finalCheckpointId),
-                migration.queued() == null ? state.getHeldPolicyChange() : state.policyChange());
-        return migration.queued() == null ? ended : ended.startMigration(migration.queued());
+                isChangePending ? change : state.getHeldPolicyChange());
+        return queued == null ? ended : ended.startMigration(queued);
     }
 
     private Deployment createRebuild(StreamRecord lost, Migration.Pace pace, boolean isConfirmed) {

@@ -64,6 +64,8 @@ public final class RuleSetRestore {
             Integer requestedVersion = requestedVersions.get(name);
             StreamRecord stream = (requestedVersion == null
                             ? findFinalVersion(state)
+                                    .filter(version ->
+                                            findPolicy(state, version).isPresent())
                             : findVersion(state, requestedVersion))
                     .orElseThrow(() -> createRefusal(
                             "The export has versions=%s of ruleSet=%s, and %s. Remedy: select one with `--rules-version %s=VERSION`."
@@ -78,7 +80,7 @@ public final class RuleSetRestore {
             TokenPolicyChange held = state.getHeldPolicyChange();
             TokenPolicy policy = held != null && stream.id().equals(held.streamId())
                     ? held.requested()
-                    : state.getDeployedPolicy(stream);
+                    : findPolicy(state, stream).orElse(state.getDeployedPolicy(stream));
             policy.checkAssignable(current.applyChanges(current.getVersion(), changes), name);
             StreamId id = StreamId.generate(ThreadLocalRandom.current());
             new RuleSetState(
@@ -95,6 +97,12 @@ public final class RuleSetRestore {
                             .toList()));
         }
         return restored;
+    }
+
+    /** Returns the tokens that {@code stream} accepts once the other versions are discarded, or empty if there are none. */
+    private static Optional<TokenPolicy> findPolicy(RuleSetState state, StreamRecord stream) {
+        TokenPolicy deployed = state.getDeployedPolicy(stream);
+        return state.isPolicyTiedToRules() ? Optional.of(deployed) : deployed.intersectWith(state.tokenPolicy());
     }
 
     private static RuleSetState readState(MetadataView backup, String name) {

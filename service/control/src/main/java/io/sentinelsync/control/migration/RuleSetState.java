@@ -190,6 +190,7 @@ public record RuleSetState(
     TokenPolicy getDeployedPolicy(StreamRecord stream) {
         // Below feature level 5, only the change records that the other versions predate it.
         TokenPolicy defaultPolicy = policyChange != null
+                        && active.findLatestTokenPolicy().isEmpty()
                         && !stream.id().equals(policyChange.streamId())
                         && listVersions().stream()
                                 .map(StreamRecord::id)
@@ -198,6 +199,25 @@ public record RuleSetState(
                 ? policyChange.previous()
                 : tokenPolicy;
         return stream.findLatestTokenPolicy().orElse(defaultPolicy);
+    }
+
+    /** Records {@link #getDeployedPolicy} in the versions that were deployed below feature level 5, so that gateways enforce it. */
+    RuleSetState withDeployedPolicies() {
+        return updateVersions(stream -> stream.findLatestTokenPolicy().isPresent()
+                        || getDeployedPolicy(stream).equals(tokenPolicy)
+                ? stream
+                : stream.withTokenPolicies(revision -> Optional.of(getDeployedPolicy(stream))));
+    }
+
+    /** Returns whether the rule set's policy was deployed together with rules, so that it is discarded with them. */
+    boolean isPolicyTiedToRules() {
+        return policyChange != null && policyChange.holdReason() == null && policyChange.streamId() != null;
+    }
+
+    /** Removes from every version the tokens that the rule set refuses, so that no later step accepts them again. */
+    RuleSetState withRestrictedVersions() {
+        return updateVersions(stream -> stream.withTokenPolicies(revision -> stream.findTokenPolicy(revision)
+                .map(policy -> policy.intersectWith(tokenPolicy).orElse(policy))));
     }
 
     /** Records a held {@code change}, or applies it to the rules that it was deployed with, by default the latest. */

@@ -436,14 +436,26 @@ public final class RuleSets {
             List<RequestContext> users) {
         TokenPolicyChange held = state.getHeldPolicyChange();
         if (policy.equals(state.tokenPolicy())) {
+            if (isNewStream
+                    && state.isPolicyTiedToRules()
+                    && state.active().findLatestTokenPolicy().isPresent()) {
+                // The active rules do not have this policy yet, so `abort` must still undo it.
+                return state;
+            }
             boolean isUnchanged = held == null
                     && !isNewStream
                     && state.getLatestVersion().findLatestTokenPolicy().isEmpty();
-            return isUnchanged ? state : state.withTokenPolicy(policy, streamId);
+            return isUnchanged ? state : finalizePolicy(state).withTokenPolicy(policy, streamId);
         }
         boolean holdsStream = isNewStream || (held != null && streamId.equals(held.streamId()));
-        return state.withPolicyChange(TokenPolicyChange.checkChange(
-                state.getName(), state.tokenPolicy(), policy, holdsStream ? streamId : null, users));
+        return finalizePolicy(state)
+                .withPolicyChange(TokenPolicyChange.checkChange(
+                        state.getName(), state.tokenPolicy(), policy, holdsStream ? streamId : null, users));
+    }
+
+    /** A restriction that was deployed without rules holds for all versions. */
+    private static RuleSetState finalizePolicy(RuleSetState state) {
+        return state.isPolicyTiedToRules() ? state : state.withRestrictedVersions();
     }
 
     /** Throws if {@code policy} is for one of several versions, and a gateway could apply it to all of them. */
