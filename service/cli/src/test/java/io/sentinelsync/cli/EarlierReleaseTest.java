@@ -88,6 +88,18 @@ class EarlierReleaseTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    void sendsNoSelectionOfVersionsThatTheNodeWouldIgnore() throws IOException {
+        startServer(readResource("level-3.json"));
+        Path export = Files.writeString(directory.resolve("export.json"), "{}");
+
+        assertThat(new CommandLine(new MetadataCommand())
+                        .registerConverter(Duration.class, ConfigValues::parseDuration)
+                        .execute("restore", export.toString(), "--rules-version=default=2", "--directory=" + directory))
+                .isEqualTo(1);
+        assertThat(requests.keySet()).contains("GET /admin/status").noneMatch(route -> route.startsWith("PUT"));
+    }
+
     private void startServer(String responsesByRoute) throws IOException {
         JsonNode responses = Json.MAPPER.readTree(responsesByRoute);
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -35,7 +35,8 @@ record Diagnosis(
         List<SpoolView> spools,
         List<SourceMember> sourceMembers,
         StorageStatus storage,
-        List<LoadSample> load) {
+        List<LoadSample> load,
+        List<Condition> ruleSetConditions) {
     /** Returns the most severe conditions first. */
     List<Condition> listConditions() {
         Set<NodeId> reachableNodes = nodes.stream()
@@ -46,7 +47,7 @@ record Diagnosis(
                 .flatMap(node -> Stream.ofNullable(node.report()))
                 .flatMap(report -> Stream.ofNullable(report.gateway()))
                 .toList();
-        List<Condition> conditions = new ArrayList<>();
+        List<Condition> conditions = new ArrayList<>(ruleSetConditions);
         if (!hasQuorum) {
             conditions.add(Condition.ofCluster(
                     CRITICAL,

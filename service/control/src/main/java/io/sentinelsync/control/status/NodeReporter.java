@@ -141,7 +141,9 @@ public final class NodeReporter implements AutoCloseable {
         Map<Long, GroupPlacement> placements = new HashMap<>();
         metadata.get(MetadataPlacement.KEY)
                 .ifPresent(placement -> placements.put(MetadataPlacement.GROUP_ID, placement));
-        metadata.list(StreamPlacement.TABLE)
+        // A lost log never catches up, and can stay until the operator ends its migration.
+        metadata.list(StreamPlacement.TABLE).stream()
+                .filter(placement -> !placement.logLost())
                 .forEach(placement -> placements.put(placement.streamId().value(), placement));
         return (int) placements.entrySet().stream()
                 .filter(group -> group.getValue().hasMember(cluster.nodeId()))

@@ -89,7 +89,8 @@ public final class StatusCollector {
                 spools.join(),
                 source.listMembers(),
                 storageStatus.join(),
-                load.join());
+                load.join(),
+                RuleSetConditions.listConditions(metadata));
         List<Condition> conditions = diagnosis.listConditions();
         return new ClusterStatus(
                 diagnosis.time(),

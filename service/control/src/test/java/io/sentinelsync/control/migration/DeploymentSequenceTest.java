@@ -430,6 +430,78 @@ class DeploymentSequenceTest {
                 .contains("The deployment sets", "mobile");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"abort", "abort of a further audience", "deployment", "restore"})
+    void keepsAudienceRemovedThatWasRemovedDuringAMigration(String nextStep) {
+        deployRules("good", "north", "partner");
+        holdReasons = List.of("A table is empty.");
+        deployRules("second");
+        runSeconds(1);
+        deployRules("second", "north");
+
+        switch (nextStep) {
+            case "restore" ->
+                assertThat(RuleSetState.findIn(restoreExport(Map.of()), "north")
+                                .orElseThrow()
+                                .tokenPolicy()
+                                .audiences())
+                        .containsExactly("north");
+            case "deployment" -> deployRules("good");
+            default -> {
+                deployRules(
+                        "corrected", nextStep.equals("abort") ? new String[] {"north"} : new String[] {"north", "web"});
+                applyAction("abort");
+                runSeconds(1);
+                deployRules("third");
+            }
+        }
+
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"moved", "corrected", "queued"})
+    void restoresReplacedAudienceWithTheActiveRules(String situation) {
+        connectedAudiences = List.of();
+        holdReasons = situation.equals("corrected") ? List.of("A table is empty.") : List.of();
+        deployRules("second", "mobile");
+        runSeconds(20);
+        if (situation.equals("moved")) {
+            connectedAudiences = List.of("mobile");
+        } else {
+            deployRules("third", "mobile");
+        }
+
+        applyAction("abort");
+        runSeconds(20);
+
+        assertThat(listVersionsOpenTo("north")).containsExactly(1);
+    }
+
+    @Test
+    void keepsAudienceOfPromotedRulesWhenTheQueuedDeploymentIsAborted() {
+        connectedAudiences = List.of();
+        deployRules("second", "mobile");
+        runSeconds(20);
+        deployRules("third");
+        runSeconds(55);
+
+        applyAction("abort");
+        runSeconds(20);
+
+        assertThat(getAudiences()).containsExactly("mobile");
+        assertThat(listVersionsOpenTo("mobile")).containsExactly(2);
+    }
+
+    @Test
+    void recordsAudiencesOfMigrationThatBeganBelowLevel5() {
+        deployRules("second", "north", "mobile");
+        RuleSetState state = getState();
+
+        assertThat(state.withoutRevisionPolicies().withDeployedPolicies()).isEqualTo(state);
+        assertThat(state.withDeployedPolicies()).isEqualTo(state);
+    }
+
     private MetadataView restoreExport(Map<String, Integer> versions) {
         MetadataView backup = MetadataBackup.parseExport(MetadataBackup.exportMetadata(metadata.getView()));
         return new FakeMetadata()

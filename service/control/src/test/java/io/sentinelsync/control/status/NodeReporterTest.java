@@ -17,12 +17,14 @@ import io.sentinelsync.rpc.RpcSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeReporterTest {
-    @Test
-    void isNotReadyWhileAssignedLogIsNotOpen(@TempDir Path directory) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isNotReadyUntilAssignedLogIsDeletedOrLost(boolean isLost, @TempDir Path directory) {
         var nodeId = new NodeId("node-1");
         var stream = new StreamRecord(new StreamId(1), "default", 1, "", false);
         try (Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
@@ -46,7 +48,15 @@ class NodeReporterTest {
 
             assertThat(reporter.isReady()).isFalse();
 
-            metadata.update((metadataView, changes) -> changes.remove(StreamRecord.TABLE.getKey(stream.id())))
+            metadata.update((metadataView, changes) -> {
+                        if (isLost) {
+                            StreamPlacement placement =
+                                    metadataView.list(StreamPlacement.TABLE).get(0);
+                            changes.put(StreamPlacement.TABLE.getKey(stream.id()), placement.withLogLost());
+                        } else {
+                            changes.remove(StreamRecord.TABLE.getKey(stream.id()));
+                        }
+                    })
                     .join();
             await().atMost(Duration.ofMinutes(1)).until(reporter::isReady);
         }
