@@ -17,6 +17,8 @@ public enum MemoryBudget {
     FEEDS(16, Long.MAX_VALUE, 2),
     /** The open segments of all Raft logs. Ratis caches two closed segments for each open one. */
     RAFT_SEGMENTS(32, Long.MAX_VALUE, 3),
+    /** Ratis's records of the entries that are kept for absent members. They also get the unused part of {@link #RAFT_SEGMENTS}. */
+    RAFT_RECORDS(100, Long.MAX_VALUE, 1),
     /** One stream's Bloom filter of document keys, counted for eight streams. */
     KEY_FILTER(100, Long.MAX_VALUE, 8),
     /** Responses that sockets have not accepted yet, in direct buffers. */

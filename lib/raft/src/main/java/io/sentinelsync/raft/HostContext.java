@@ -15,6 +15,7 @@ import java.util.function.LongUnaryOperator;
  * @param pool runs everything that can block
  * @param snapshotLimiter limits the bytes per second of all outgoing snapshots
  * @param segmentBytes the segment size of a log that is opened now
+ * @param retainedEntryCount the most entries that one log keeps for absent members
  * @param acceptsLeadership cleared when the node hands over its groups
  */
 record HostContext(
@@ -25,6 +26,7 @@ record HostContext(
         Executor pool,
         RateLimiter snapshotLimiter,
         LongSupplier segmentBytes,
+        LongSupplier retainedEntryCount,
         List<LongUnaryOperator> seenIndexSources,
         AtomicBoolean acceptsLeadership) {
 

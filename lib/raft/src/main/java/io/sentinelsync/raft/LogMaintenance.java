@@ -95,10 +95,14 @@ final class LogMaintenance {
         }
     }
 
-    /** Flushes the state machine and deletes the segments that neither it nor another member needs. Blocks. */
-    void purgeLog(RatisMember member) throws IOException {
+    /**
+     * Flushes the state machine and deletes the segments that neither it nor another member needs. A member that is more than
+     * {@code retainedEntryCount} entries behind is given up. Blocks.
+     */
+    void purgeLog(RatisMember member, long retainedEntryCount) throws IOException {
         long releasedIndex = member.getAdapter().flushState();
-        long retainedIndex = member.getReplicatedIndex();
+        long retainedIndex =
+                Math.max(member.getReplicatedIndex(), member.getLastEntry().index() - retainedEntryCount);
         long shareBytes = member.getGroup().getStateMachine().getLogShareBytes();
         long byteCount = 0;
         NavigableMap<Long, Path> segments = member.getGroup().getDirectory().listSegments();

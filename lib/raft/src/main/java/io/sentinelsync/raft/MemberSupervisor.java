@@ -99,7 +99,10 @@ final class MemberSupervisor {
             maintenance.superviseLeadership(member);
             if (System.nanoTime() - nextPurgeNanos > 0) {
                 nextPurgeNanos = System.nanoTime() + PURGE_INTERVAL_NANOS;
-                runInBackground(() -> maintenance.purgeLog(member), member::reportFailure);
+                runInBackground(
+                        () -> maintenance.purgeLog(
+                                member, group.getHost().retainedEntryCount().getAsLong()),
+                        member::reportFailure);
             } else if (info.getLeaderId() == null && !member.isCaughtUp()) {
                 runInBackground(this::reviseMinElectableEntry, member::reportFailure);
             }

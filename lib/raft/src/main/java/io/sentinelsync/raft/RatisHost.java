@@ -78,6 +78,7 @@ final class RatisHost implements RaftHost {
                 createPool(MAX_THREAD_COUNT),
                 RateLimiter.create(SNAPSHOT_BYTES_PER_SECOND),
                 () -> RatisSettings.computeSegmentBytes(MemoryBudget.getHeapBytes(), logs.size()),
+                () -> RatisSettings.computeRetainedEntryCount(MemoryBudget.getHeapBytes(), logs.size()),
                 new CopyOnWriteArrayList<>(),
                 new AtomicBoolean(true));
         registerHandlers(rpc::register);

@@ -21,6 +21,9 @@ final class RatisSettings {
 
     private static final int CACHED_CLOSED_SEGMENT_COUNT = 2;
 
+    /** Ratis keeps a record on the heap for every entry of the log, also in the segments that it has evicted. */
+    private static final int HEAP_BYTES_PER_ENTRY = 200;
+
     private RatisSettings() {}
 
     /**
@@ -30,6 +33,18 @@ final class RatisSettings {
     static long computeSegmentBytes(long heapBytes, int openLogCount) {
         return Longs.constrainToRange(
                 MemoryBudget.RAFT_SEGMENTS.computeBytes(heapBytes) / Math.max(8, openLogCount), 512 << 10, 8 << 20);
+    }
+
+    /** Returns how many entries each log may keep for absent members, from the heap that the logs' segments leave. */
+    static long computeRetainedEntryCount(long heapBytes, int openLogCount) {
+        int logCount = Math.max(1, openLogCount);
+        long unusedSegmentBytes = Math.max(
+                0,
+                MemoryBudget.RAFT_SEGMENTS.computeBytes(heapBytes)
+                        - logCount * computeSegmentBytes(heapBytes, logCount));
+        long recordBytes = MemoryBudget.RAFT_RECORDS.computeBytes(heapBytes)
+                + (1 + CACHED_CLOSED_SEGMENT_COUNT) * unusedSegmentBytes;
+        return recordBytes / logCount / HEAP_BYTES_PER_ENTRY;
     }
 
     /** {@code campaignsFirst} shortens the first election timeout, for a sole voter or a new group's first founder. */

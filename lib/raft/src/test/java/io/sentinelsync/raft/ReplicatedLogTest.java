@@ -96,6 +96,28 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void keepsOnlyRetainedEntryCountForAbsentMember() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.stopNodes(2);
+            long firstMissedIndex = group.commitEntries(1, 100);
+            group.commitEntries(3, 8 << 20);
+            group.commitEntries(10, 100);
+            RatisMember member = ((RatisLog) group.getNode(0).log()).getRunningMember();
+
+            new LogMaintenance().purgeLog(member, 1000);
+            assertThat(member.getFirstIndex()).isLessThanOrEqualTo(firstMissedIndex);
+            await().atMost(TestGroup.TIMEOUT).until(() -> {
+                new LogMaintenance().purgeLog(member, 10);
+                return member.getFirstIndex() > firstMissedIndex;
+            });
+
+            group.startNodes(2);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
     void keepsAcknowledgedEntriesAcrossLeaderFailures() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             for (int round = 0; round < 3; round++) {
