@@ -1,5 +1,6 @@
 package io.sentinelsync.control.status;
 
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import static io.sentinelsync.control.status.Condition.Severity.CRITICAL;
 import static io.sentinelsync.control.status.Condition.Severity.WARNING;
 
@@ -44,6 +45,21 @@ final class NodeConditions {
             }
         }
         return builder.conditions;
+    }
+
+    /** Returns none while a node runs a release whose command line cannot decode the code. */
+    static List<Condition> listRemovals(List<NodeView> nodes) {
+        if (!nodes.stream().allMatch(node -> node.supportedFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5))) {
+            return List.of();
+        }
+        return nodes.stream()
+                .filter(node -> node.state().equals("removing"))
+                .map(node -> Condition.ofNode(
+                        Severity.INFO,
+                        Code.NODE_REMOVING,
+                        node.id(),
+                        "is being removed. Keep it running until it exits. The removal waits while a group would lack a majority without it."))
+                .toList();
     }
 
     private void checkMembership(NodeReport report, Set<NodeId> reachableNodes) {

@@ -76,6 +76,16 @@ class NodeConditionsTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"removing, 5, 1", "draining, 5, 0", "removing, 4, 0"})
+    void reportsUnfinishedRemovalFromFeatureLevelFive(String state, int level, int expectedCount) {
+        var node = new NodeView(NODE, new Address("localhost", 1), "", List.of(), state, new FeatureLevel(level), null);
+
+        assertThat(NodeConditions.listRemovals(List.of(node)))
+                .hasSize(expectedCount)
+                .allMatch(condition -> condition.code() == Condition.Code.NODE_REMOVING);
+    }
+
     private static Map<String, Object> describeGateway(boolean isReady) {
         return Map.of("gateway", Map.of("ready", isReady));
     }
