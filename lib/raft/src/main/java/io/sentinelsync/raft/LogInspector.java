@@ -112,6 +112,11 @@ final class LogInspector {
             stateMachine.reset();
             appliedEntry = EntryId.NONE;
         }
+        // With no voters, the restart rule would find no member missing.
+        if (configurations.isEmpty() && !lastEntry.equals(EntryId.NONE)) {
+            throw new DamagedFileException(
+                    directory.getStorageDirectory(), "neither raft-meta.conf nor the log has a valid configuration");
+        }
         if (isConfigurationFileDamaged) {
             repairConfigurationFile(appliedEntry.index());
         }
@@ -121,10 +126,6 @@ final class LogInspector {
 
     /** After a failed write of the file, its entry is still in the log, and Ratis writes it again when it applies that entry. */
     private void repairConfigurationFile(long appliedIndex) throws IOException {
-        if (configurations.isEmpty() && !lastEntry.equals(EntryId.NONE)) {
-            throw new DamagedFileException(
-                    directory.getStorageDirectory(), "neither raft-meta.conf nor the log has a valid configuration");
-        }
         LOG.warn("Restoring the damaged raft-meta.conf in {} from the log", directory);
         Map.Entry<Long, LogEntryProto> applied = configurations.floorEntry(appliedIndex);
         if (applied == null) {

@@ -75,7 +75,9 @@ final class MessageDispatcher {
     }
 
     CompletableFuture<Boolean> handleInstall(RaftProtocol.InstallRequest request) {
-        admitMessage(request.header());
+        // The server is stopped during an installation. A resent request waits for it, because a refusal would end the
+        // transfer.
+        checkHeader(request.header());
         return runSnapshotStep(() -> receiver.finishTransfer(
                 request,
                 files -> executor.runLifecycleStep(() -> installRaftSnapshot(request, files))
@@ -106,6 +108,12 @@ final class MessageDispatcher {
     }
 
     private RatisMember admitMessage(RaftProtocol.Header header) {
+        checkHeader(header);
+        supervisor.recordContact(header.sender());
+        return executor.getRunningMember();
+    }
+
+    private void checkHeader(RaftProtocol.Header header) {
         long historyId = lifecycle.getFixedHistoryId();
         if (!header.receiver().equals(group.getHost().self().id())
                 || (historyId != 0 && historyId != header.historyId())) {
@@ -113,8 +121,6 @@ final class MessageDispatcher {
                     RaftError.LOG_LINEAGE_MISMATCH,
                     "The message %s is not for %s with historyId=%d.".formatted(header, group, historyId));
         }
-        supervisor.recordContact(header.sender());
-        return executor.getRunningMember();
     }
 
     private ServiceException createDiskFullError() {

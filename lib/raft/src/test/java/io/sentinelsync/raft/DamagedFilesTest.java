@@ -105,6 +105,18 @@ class DamagedFilesTest {
         }
     }
 
+    @Test
+    void refusesPurgedLogWithoutConfigurationFile() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            group.commitEntries(12, 1_000_000);
+            await().atMost(TestGroup.TIMEOUT).until(() -> group.listSegments(0).firstKey() > 0);
+            group.stopNodes(0);
+            Files.delete(findFile(group, "raft-meta.conf"));
+
+            assertThatThrownBy(() -> group.startNodes(0)).hasMessageContaining("has a valid configuration");
+        }
+    }
+
     static Stream<Arguments> listCorruptions() {
         UnaryOperator<byte[]> truncate = content -> Arrays.copyOf(content, content.length / 2);
         UnaryOperator<byte[]> fillWithZeros = content -> new byte[content.length];

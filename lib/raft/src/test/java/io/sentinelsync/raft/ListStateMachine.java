@@ -35,6 +35,7 @@ public final class ListStateMachine implements LogStateMachine {
     final List<Long> announcedHashes = Collections.synchronizedList(new ArrayList<>());
     volatile BiConsumer<Long, Bytes> commitListener = (entryIndex, entry) -> {};
     volatile Runnable beforeApply = () -> {};
+    volatile Runnable beforeInstall = () -> {};
 
     private final Path file;
     private final List<Long> hashes = new ArrayList<>();
@@ -92,6 +93,7 @@ public final class ListStateMachine implements LogStateMachine {
 
     @Override
     public void installRaftSnapshot(Path directory) throws IOException {
+        beforeInstall.run();
         assertThat(directory.resolve("empty")).isEmptyFile();
         assertThat(directory.resolve("large"))
                 .hasBinaryContent(TestGroup.createEntry(7, 5_000_000).toArray());

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.function.CheckedRunnable;
@@ -258,12 +257,12 @@ class RestartTest {
                 }
                 return isAppended.get() && !append.header().receiver().equals(new NodeId("n3"));
             };
-            group.callLeader(log -> log.transferLeadership(new NodeId("n0"))
-                    .thenCompose(transferred -> log.setMembers(group.getMembers(0, 1, 2)))
-                    .exceptionallyCompose(failure -> isAppended.get()
-                            ? CompletableFuture.completedFuture(null)
-                            : CompletableFuture.failedFuture(failure)));
-            assertThat(isAppended).isTrue();
+            await().atMost(TestGroup.TIMEOUT).until(() -> {
+                group.callLeader(log -> log.transferLeadership(new NodeId("n0")));
+                assertThat(group.getNode(0).log().setMembers(group.getMembers(0, 1, 2)))
+                        .failsWithin(TestGroup.TIMEOUT);
+                return isAppended.get();
+            });
             group.stopNodes(0, 1, 2);
 
             network.dropsRequestSilently = request -> false;

@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +76,32 @@ class SnapshotTransferTest {
             assertThat(installCount).hasValue(0);
             senders.forEach(state -> state.verifier = () -> {});
             group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void resentInstallRequestWaitsForRunningInstallation() throws IOException {
+        var network = new FaultyNetwork(0);
+        try (var group = new TestGroup(directory, 1, network, (index, entry) -> {})) {
+            group.commitEntries(12, 1_000_000);
+            await().atMost(TestGroup.TIMEOUT).until(() -> group.getNode(0).log().getFirstIndex() > 1);
+            var installRequest = new CompletableFuture<RaftProtocol.InstallRequest>();
+            network.dropsRequestSilently = request -> {
+                if (request instanceof RaftProtocol.InstallRequest install) {
+                    installRequest.complete(install);
+                }
+                return false;
+            };
+            group.startNodes(1);
+            RatisLog joiner = (RatisLog) group.getNode(1).log();
+            var resentReply = new CompletableFuture<CompletableFuture<Boolean>>();
+            group.getNode(1).state().beforeInstall = () -> resentReply.complete(
+                    installRequest.thenCompose(request -> joiner.getDispatcher().handleInstall(request)));
+
+            group.callLeader(log -> log.setMembers(group.getMembers(0, 1)));
+
+            assertThat(resentReply.thenCompose(Function.identity())).succeedsWithin(TestGroup.TIMEOUT);
+            assertThat(group.getNode(1).state().installCount).hasValue(1);
         }
     }
 }

@@ -1,9 +1,9 @@
 package io.sentinelsync.control.status;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import static io.sentinelsync.control.status.Condition.Severity.CRITICAL;
 import static io.sentinelsync.control.status.Condition.Severity.WARNING;
 
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
@@ -54,11 +54,12 @@ final class NodeConditions {
         }
         return nodes.stream()
                 .filter(node -> node.state().equals("removing"))
-                .map(node -> Condition.ofNode(
-                        Severity.INFO,
-                        Code.NODE_REMOVING,
-                        node.id(),
-                        "is being removed. Keep it running until it exits. The removal waits while a group would lack a majority without it."))
+                .map(
+                        node -> Condition.ofNode(
+                                Severity.INFO,
+                                Code.NODE_REMOVING,
+                                node.id(),
+                                "is being removed. Keep it running until it exits. The removal waits while a group would lack a majority without it."))
                 .toList();
     }
 
