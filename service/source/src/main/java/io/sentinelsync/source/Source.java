@@ -2,6 +2,7 @@ package io.sentinelsync.source;
 
 import io.sentinelsync.core.StreamId;
 import java.util.List;
+import java.util.Map;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public interface Source extends SentinelStore, AutoCloseable {
      * one of them cannot be replicated. On MongoDB it also enables post-images where it gets the lock at once.
      */
     CollectionListing listCollections(CollectionFilter filter);
+
+    /** Like {@link #listCollections}, and then looks up each collection's key of {@code keys} on the same server. */
+    CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys);
 
     /** Returns the document count from the collection's statistics; 0 if it does not exist. */
     long estimateDocumentCount(String collection);

@@ -25,6 +25,7 @@ import io.sentinelsync.replicator.log.ProbePositions;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StoredReferenceKey;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedDocument;
@@ -167,6 +168,16 @@ class StoredEncodingTest {
                 List.of(
                         "appliedState " + state.toIndexChange(),
                         "stream " + Json.encode(stream).toUtf8()));
+    }
+
+    @Test
+    void encodesSameReferenceKey() throws IOException {
+        var referenceKey = new StoredReferenceKey(IndexKeys.encodeDocumentKey("jobs", parseKey("'a'")));
+
+        assertThat(StoredReferenceKey.decode(referenceKey.toIndexChange().value()))
+                .isEqualTo(referenceKey);
+        StoredSamples.assertLinesUnchanged(
+                "reference-key.txt", List.of(referenceKey.toIndexChange().toString()));
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.Operation;
@@ -192,6 +193,14 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
                 process.scheduleTask(drawProbeDelay().toNanos(), () -> protocol.onProbeFailed(e));
             }
         });
+    }
+
+    @Override
+    public void checkCatalog(long checkId, Map<String, DocumentKey> keys) {
+        callSource(
+                () -> simulation.source.checkCatalog(rules.collections(), keys),
+                (reply, nowNanos) -> protocol.onCheckCompleted(checkId, reply, nowNanos),
+                (failure, nowNanos) -> protocol.onCheckFailed(checkId, failure, nowNanos));
     }
 
     @Override

@@ -8,10 +8,12 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.CollectionPoll;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.RawBson;
@@ -200,6 +202,7 @@ final class ModelSource {
     final Multiset<String> scannedCollections = HashMultiset.create();
 
     Runnable beforePoll = () -> {};
+    Runnable beforeCheck = () -> {};
     Runnable beforeProbe = () -> {};
     Runnable beforeChunkRead = () -> {};
 
@@ -377,10 +380,8 @@ final class ModelSource {
     CollectionPoll pollCollections(CollectionFilter filter, Set<String> knownNames) {
         beforePoll.run();
         Commit state = selectReadState();
-        List<CollectionInfo> collections = new ArrayList<>();
         List<PendingRange> ranges = new ArrayList<>();
         Maps.filterKeys(state.collections, filter::matchesCollection).forEach((name, stored) -> {
-            collections.add(new CollectionInfo(name, reportsIdentities ? stored.identity() : ""));
             if (!knownNames.contains(name)) {
                 // Streams usually get the same split. They get different ones after the worker that made it restarts.
                 if (loop.drawChance(splitLossProbability)) {
@@ -390,7 +391,29 @@ final class ModelSource {
             }
         });
         return new CollectionPoll(
-                SentinelDocument.parse(state.sentinel), collections, ranges, hasSilentChanges, postImageTimeout);
+                SentinelDocument.parse(state.sentinel),
+                listCollections(state, filter),
+                ranges,
+                hasSilentChanges,
+                postImageTimeout);
+    }
+
+    CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys) {
+        beforeCheck.run();
+        Commit state = selectReadState();
+        return new CatalogCheck(
+                new CollectionListing(
+                        state.sentinel, listCollections(state, filter), hasSilentChanges, postImageTimeout),
+                Set.copyOf(Maps.filterEntries(
+                                keys, key -> state.findDocument(key.getKey(), KEYS.indexOf(key.getValue())) == null)
+                        .keySet()));
+    }
+
+    private List<CollectionInfo> listCollections(Commit state, CollectionFilter filter) {
+        return Maps.filterKeys(state.collections, filter::matchesCollection).entrySet().stream()
+                .map(stored -> new CollectionInfo(
+                        stored.getKey(), reportsIdentities ? stored.getValue().identity() : ""))
+                .toList();
     }
 
     List<DocumentKey> findMissingKeys(String collection, List<DocumentKey> keys, RandomGenerator random) {

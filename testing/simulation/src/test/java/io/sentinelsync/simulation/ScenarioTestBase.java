@@ -87,6 +87,15 @@ abstract class ScenarioTestBase {
         assertThat(stream.getProgress().resnapshotCount()).isZero();
     }
 
+    /** Requests a checkpoint, and checks that clients have the source's documents as soon as it is answered. */
+    void assertAnswerEqualsSource() {
+        long nonce = stream.requestCheckpoint();
+        simulation.runUntil(() -> stream.checker.isAnswered(nonce));
+        assertThat(stream.checker.hasConverged())
+                .as("the answered checkpoint equals the source")
+                .isTrue();
+    }
+
     private void convergeAndIdle() {
         simulation.awaitConvergence();
         loop.runFor(Duration.ofSeconds(20));

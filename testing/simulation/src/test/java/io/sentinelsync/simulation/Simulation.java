@@ -52,6 +52,7 @@ final class Simulation {
 
     Duration chunkDelay = Duration.ZERO;
     double messageFaultProbability;
+    boolean dropsStamps;
     long checkpointLowerBound;
     Defect defect;
 
@@ -109,7 +110,7 @@ final class Simulation {
 
     /** A faulty message is lost, or reaches the second writer, which then bumps at the same time as the first. */
     void sendStamp(Stamp stamp) {
-        if (!drawMessageFault()) {
+        if (!dropsStamps && !drawMessageFault()) {
             ModelSentinelWriter writer = writers.get(drawMessageFault() ? 1 : 0);
             loop.sendMessage(() -> writer.submitStamp(stamp));
         }

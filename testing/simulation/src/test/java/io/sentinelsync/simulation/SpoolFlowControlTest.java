@@ -101,8 +101,10 @@ class SpoolFlowControlTest extends ScenarioTestBase {
     void endsReplyAtLastSentinelEventAndSendsLaterEventsInNextReply() {
         stream.getLeader().crashLeader();
         // No request for a bump arrives, so the test writes the only sentinel events.
-        simulation.messageFaultProbability = 1;
+        simulation.dropsStamps = true;
         loop.runFor(Duration.ofSeconds(1));
+        // A bump in flight has ended by now. Without an acknowledgement, its writer would repeat it for good.
+        simulation.messageFaultProbability = 1;
         ModelSpool reader = spools.get(0);
         SentinelId start = writeBump();
         source.putDocument(ORDERS, 1, FIRST_OWNER, false);

@@ -21,6 +21,7 @@ public final class IndexKeys {
     public static final Bytes LOG_OFFSETS = Bytes.wrap(new byte[] {STATE, 2});
     public static final Bytes PROBE_POSITIONS = Bytes.wrap(new byte[] {STATE, 8});
 
+    private static final Bytes REFERENCE_KEY_PREFIX = Bytes.wrap(new byte[] {STATE, 9});
     private static final Bytes DOCUMENTS_START = Bytes.wrap(new byte[] {DOCUMENT});
     public static final Bytes REJECTIONS_START = Bytes.wrap(new byte[] {REJECTION});
     public static final Bytes REJECTIONS_END = Bytes.wrap(new byte[] {REJECTION + 1});
@@ -34,6 +35,14 @@ public final class IndexKeys {
                 .writeRaw(name)
                 .writeByte(0)
                 .writeRaw(key.bytes())
+                .toBytes();
+    }
+
+    /** Returns the key whose value names the document by which a stream detects a truncation of {@code collection}. */
+    public static Bytes encodeReferenceKey(String collection) {
+        return new BinaryWriter()
+                .writeRaw(REFERENCE_KEY_PREFIX)
+                .writeRaw(Bytes.fromUtf8(collection))
                 .toBytes();
     }
 

@@ -33,9 +33,11 @@ import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.ObservedRequest;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -224,6 +226,15 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
                         context.resources().getBlockingPool()),
                 (result, nowNanos) -> protocol.onProbeCompleted(result, nowNanos),
                 (failure, nowNanos) -> protocol.onProbeFailed(failure));
+    }
+
+    @Override
+    public void checkCatalog(long checkId, Map<String, DocumentKey> keys) {
+        reportOutcome(
+                CompletableFuture.supplyAsync(
+                        () -> source.checkCatalog(keys), context.resources().getBlockingPool()),
+                (reply, nowNanos) -> protocol.onCheckCompleted(checkId, reply, nowNanos),
+                (failure, nowNanos) -> protocol.onCheckFailed(checkId, failure, nowNanos));
     }
 
     @Override

@@ -17,14 +17,17 @@ import io.sentinelsync.rules.plan.PlanDifference;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.stream.compression.RowCompressor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -81,6 +84,10 @@ public final class StreamSource {
 
     List<StreamEvent> evaluateEvents(List<ChangeEvent> events) {
         return evaluator.evaluateEvents(events);
+    }
+
+    CatalogCheck checkCatalog(Map<String, DocumentKey> keys) {
+        return source.checkCatalog(filter, keys);
     }
 
     CollectionPoll pollCollections(Set<String> knownNames, ScanClient scans) {

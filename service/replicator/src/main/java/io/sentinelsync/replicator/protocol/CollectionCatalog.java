@@ -49,8 +49,8 @@ final class CollectionCatalog {
     }
 
     /** Returns the scanned collections that no longer exist or whose name another collection may have taken. */
-    Set<String> findReplacedCollections(CollectionPoll poll) {
-        Set<CollectionInfo> listed = Set.copyOf(poll.collections());
+    Set<String> findReplacedCollections(List<CollectionInfo> collections) {
+        Set<CollectionInfo> listed = Set.copyOf(collections);
         Set<String> replaced = Maps.filterEntries(
                         identities, known -> !listed.contains(new CollectionInfo(known.getKey(), known.getValue())))
                 .keySet();
@@ -77,6 +77,15 @@ final class CollectionCatalog {
         }
         unlistedCollections.clear();
         return ranges;
+    }
+
+    boolean hasIdentity(String collection) {
+        return identities.containsKey(collection);
+    }
+
+    /** Returns a view of the collections that have an identity or indexed documents. */
+    Set<String> listNames() {
+        return Sets.union(identities.keySet(), unlistedCollections);
     }
 
     ImmutableSortedMap<String, String> getIdentities() {

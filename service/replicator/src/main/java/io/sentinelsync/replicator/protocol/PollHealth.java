@@ -19,6 +19,8 @@ final class PollHealth {
     /** Assumed until the first poll describes the source. */
     private boolean hasSilentChanges = true;
 
+    private boolean hasReply;
+
     PollHealth(long stallTimeoutNanos) {
         this.stallTimeoutNanos = stallTimeoutNanos;
         failures = new FailureStreak(stallTimeoutNanos);
@@ -34,6 +36,7 @@ final class PollHealth {
 
     /** Records the reply to a poll, and returns whether the stream may use it. */
     boolean checkReply(CollectionPoll poll, SentinelId lowWatermark, boolean isSnapshotting, long nowNanos) {
+        hasReply = true;
         hasSilentChanges = poll.hasSilentChanges();
         if (isSnapshotting && poll.postImageTimeout() != null) {
             // Each update without a post-image would restart the scan, so the snapshot waits for post-images.
@@ -54,6 +57,11 @@ final class PollHealth {
     void clearFailures() {
         failures.recordSuccess();
         firstRequestNanos = OptionalLong.empty();
+    }
+
+    /** Returns whether a poll has described the source. */
+    boolean hasReply() {
+        return hasReply;
     }
 
     /** Returns whether the source can drop, rename or truncate a collection without a change event. */

@@ -19,10 +19,12 @@ import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Turns documents and sentinel events, in source order, into operations, checkpoints and the next log entry. */
@@ -33,6 +35,10 @@ final class Sequencer {
     private final String ruleSet;
     private final IndexOverlay index;
     private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
+
+    /** The requests that a checkpoint covers, in ascending order, until {@link #answerRequests}. */
+    private final Queue<ObservedRequest> coveredRequests = new ArrayDeque<>();
+
     private List<ObservedRequest> answeredRequests = new ArrayList<>();
     private List<Operation> operations = new ArrayList<>();
     private long pendingBytes;
@@ -115,7 +121,8 @@ final class Sequencer {
                 sentinel.getCheckpointCounter(),
                 highestCounter);
         highestCounter = sentinel.getCheckpointCounter();
-        if (state != StreamState.STREAMING || unansweredRequests.size() >= MAX_UNANSWERED_REQUESTS) {
+        if (state != StreamState.STREAMING
+                || unansweredRequests.size() + coveredRequests.size() >= MAX_UNANSWERED_REQUESTS) {
             return;
         }
         for (Stamp.CheckpointRequest request : sentinel.requests()) {
@@ -135,6 +142,7 @@ final class Sequencer {
         if (id <= checkpointLowerBound) {
             // A client may already hold this ID from a retired stream, so an answer with it could be early.
             unansweredRequests.clear();
+            coveredRequests.clear();
             return false;
         }
         if (lastOpId > id) {
@@ -143,10 +151,22 @@ final class Sequencer {
         checkpointId = id;
         state = StreamState.STREAMING;
         hasDataToPublish = lastOpId > loggedCheckpointId;
-        pendingBytes += 24L * unansweredRequests.size();
-        answeredRequests.addAll(unansweredRequests);
+        coveredRequests.addAll(unansweredRequests);
         unansweredRequests.clear();
         return true;
+    }
+
+    /** Adds the covered requests of the sentinel events through {@code checkpointCounter} to the next entry. */
+    void answerRequests(long checkpointCounter) {
+        long lastId = CheckpointIds.fromCounter(checkpointCounter);
+        while (!coveredRequests.isEmpty() && coveredRequests.element().checkpointId() <= lastId) {
+            answeredRequests.add(coveredRequests.remove());
+            pendingBytes += 24;
+        }
+    }
+
+    boolean hasCoveredRequests() {
+        return !coveredRequests.isEmpty();
     }
 
     /** Stops publishing. A checkpoint that is not yet logged is withdrawn, because it may follow an unreported drop. */
@@ -158,6 +178,7 @@ final class Sequencer {
         checkpointId = loggedCheckpointId;
         hasDataToPublish = false;
         answeredRequests.clear();
+        coveredRequests.clear();
         unansweredRequests.clear();
     }
 

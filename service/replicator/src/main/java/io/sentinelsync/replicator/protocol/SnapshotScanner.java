@@ -11,6 +11,7 @@ import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkRequest.Priority;
 import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
@@ -47,6 +48,7 @@ final class SnapshotScanner {
     private final PendingRanges ranges = new PendingRanges();
     private final ChunkScheduler chunks;
     private final TruncationDetector truncations;
+    private final AnswerGate answers;
     private Reason reason;
     private long estimatedDocumentCount;
     private long scannedDocumentCount;
@@ -78,6 +80,14 @@ final class SnapshotScanner {
         plan.ranges().forEach(ranges::addRange);
         chunks = new ChunkScheduler(ranges, index, barriers, effects, readFailures);
         truncations = new TruncationDetector(appliedIndex, index, sequencer, barriers, effects);
+        answers = new AnswerGate(
+                index,
+                sequencer,
+                barriers,
+                catalog,
+                ranges,
+                effects,
+                settings.stallTimeout().toNanos());
         reason = plan.reason();
         estimatedDocumentCount = plan.estimatedDocumentCount();
         scannedDocumentCount = plan.scannedDocumentCount();
@@ -113,6 +123,7 @@ final class SnapshotScanner {
             // Updates without post-images can be more frequent than barriers, and only a poll enables post-images.
             postponeCompletion();
         }
+        answers.observeRescan(scope);
         isPlanChanged |= hasLostProgress;
         replacedCollections = Set.of();
         return hasLostProgress;
@@ -157,21 +168,28 @@ final class SnapshotScanner {
         finalPollBarrierIndex = barriers.requestBarrier();
     }
 
-    void observeChange(EvaluatedDocument document) {
+    /** Applies a source write to the sequencer and to the scans in progress. */
+    void applyChange(EvaluatedDocument document) {
         if (document.indexRecord() != null) {
             catalog.markIndexed(document.collection());
         }
         chunks.observeChange(document);
+        boolean wasIndexed =
+                pollHealth.hasSilentChanges() ? answers.applyChange(document) : sequencer.applyChange(document);
+        if (wasIndexed && document.isInsert()) {
+            observeRepeatedInsert(document);
+        }
     }
 
     /**
-     * Reports the insert of a key that the index had. If that key has been scanned, the source has removed it without an event,
-     * as DocumentDB's {@code $out} does before it inserts its result, and can have removed others.
+     * Reports the insert of a key that the index had. Unless a snapshot has yet to scan that key, the source has removed it
+     * without an event, as DocumentDB's {@code $out} does before it inserts its result, and can have removed others.
      */
-    void observeRepeatedInsert(EvaluatedDocument document) {
+    private void observeRepeatedInsert(EvaluatedDocument document) {
         String collection = document.collection();
-        if (catalog.getIdentities().containsKey(collection)
-                && ranges.findRange(collection, document.indexKey()) == null) {
+        if (sequencer.getState() == StreamState.STREAMING
+                || (catalog.hasIdentity(collection)
+                        && ranges.findRange(collection, document.indexKey()) == null)) {
             replacedCollections = catalog.widenScope(Set.of(collection));
         }
     }
@@ -191,6 +209,9 @@ final class SnapshotScanner {
             pollHealth.recordRequest(nowNanos);
             effects.pollCollections(lastPollId, catalog.getIdentities().keySet());
         }
+        if (pollHealth.hasReply() && pollHealth.hasSilentChanges()) {
+            answers.startCheckIfDue(lastSentinel, nowNanos);
+        }
     }
 
     void completePoll(long pollId, CollectionPoll poll, ResourceLimits limits, long nowNanos) {
@@ -200,7 +221,7 @@ final class SnapshotScanner {
             return;
         }
         nextPollNanos = nowNanos + pollIntervalNanos;
-        replacedCollections = catalog.findReplacedCollections(poll);
+        replacedCollections = catalog.findReplacedCollections(poll.collections());
         if (!replacedCollections.isEmpty()) {
             return;
         }
@@ -210,9 +231,36 @@ final class SnapshotScanner {
         } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
             completionBarrierIndex = barriers.requestBarrier();
         }
+        answers.observePoll();
         if (poll.hasSilentChanges() && isIdle()) {
             truncations.startProbe(catalog.getIdentities().keySet(), limits);
         }
+    }
+
+    /** Answers the requests that no change without events can precede. It can find {@link #getReplacedCollections} instead. */
+    void answerRequests() {
+        answerWithoutCheck();
+        if (replacedCollections.isEmpty()) {
+            Set<String> truncated = answers.evaluateCheck();
+            replacedCollections = truncated.isEmpty() ? Set.of() : catalog.widenScope(truncated);
+        }
+    }
+
+    /** Answers every request that a checkpoint covers, if the source reports all changes. */
+    void answerWithoutCheck() {
+        if (!pollHealth.hasSilentChanges()) {
+            sequencer.answerRequests(sequencer.getHighestCounter());
+        }
+    }
+
+    void completeCheck(long checkId, CatalogCheck reply, long nowNanos) {
+        if (answers.completeCheck(checkId, reply, nowNanos)) {
+            nextPollNanos = nowNanos;
+        }
+    }
+
+    void failCheck(long checkId, Throwable failure, long nowNanos) {
+        answers.failCheck(checkId, failure, nowNanos);
     }
 
     void completeProbe(KeyProbe.Result result) {
@@ -240,7 +288,7 @@ final class SnapshotScanner {
 
     void startReads(SentinelId sentinel, ResourceLimits limits, boolean isUrgent) {
         Priority urgency = estimatedDocumentCount < MIN_SHARED_DOCUMENT_COUNT ? Priority.IMMEDIATE : Priority.URGENT;
-        chunks.startReads(sentinel, limits, isUrgent ? urgency : Priority.BACKGROUND);
+        chunks.startReads(sentinel, limits, isUrgent || answers.isWaitingForScan() ? urgency : Priority.BACKGROUND);
     }
 
     void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {
@@ -281,6 +329,9 @@ final class SnapshotScanner {
                 replacedCollections = catalog.widenScope(Set.of(digest.range().collection()));
             }
         });
+        if (pollHealth.hasSilentChanges()) {
+            answers.observeScan(digest.range().collection(), digest.entries().length() > 0);
+        }
         // The index has documents here if the chunk has records, or if a verification has left differences in place.
         // Other documents of the source do not count: a collection that the rules no longer read still has those.
         if (digest.entries().length() > 0 || !replacedCollections.isEmpty()) {
@@ -319,8 +370,11 @@ final class SnapshotScanner {
         return replacedCollections;
     }
 
-    /** Adds the scan progress to the next entry, which holds the operations of the merged pages. */
+    /** Adds the reference keys and the scan progress to the next entry, which holds the operations of the merged pages. */
     void logPlan() {
+        if (pollHealth.hasSilentChanges()) {
+            answers.logReferenceKeys();
+        }
         if (isPlanChanged) {
             isPlanChanged = false;
             var plan = new ScanPlan(
@@ -348,6 +402,7 @@ final class SnapshotScanner {
     @Nullable
     Reason findStall(long nowNanos) {
         Reason stall = pollHealth.findStall(nowNanos);
+        stall = stall != null || !pollHealth.hasSilentChanges() ? stall : answers.findStall(nowNanos);
         return stall != null ? stall : readFailures.findStall(nowNanos);
     }
 

@@ -6,6 +6,8 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.DocumentKey;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,9 @@ public interface StreamEffects {
 
     /** Runs {@code probe} on another thread. Only one is in progress at a time, so it has no ID. */
     void probeKeys(KeyProbe probe);
+
+    /** Lists the stream's collections, and then looks up each collection's key of {@code keys}. */
+    void checkCatalog(long checkId, Map<String, DocumentKey> keys);
 
     void readChunk(long scanId, ChunkRequest request);
 

@@ -21,6 +21,7 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.sentinel.StreamFence;
+import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.StreamState;
@@ -173,6 +174,20 @@ public final class StreamProtocol {
 
     public void onPollFailed(long pollId, Throwable failure, long nowNanos) {
         scanner.failPoll(pollId, failure, nowNanos);
+        closeCursorIfSharded(failure, nowNanos);
+    }
+
+    public void onCheckCompleted(long checkId, CatalogCheck reply, long nowNanos) {
+        scanner.completeCheck(checkId, reply, nowNanos);
+        advanceState(nowNanos);
+    }
+
+    public void onCheckFailed(long checkId, Throwable failure, long nowNanos) {
+        scanner.failCheck(checkId, failure, nowNanos);
+        closeCursorIfSharded(failure, nowNanos);
+    }
+
+    private void closeCursorIfSharded(Throwable failure, long nowNanos) {
         if (ServiceException.hasCode(failure, SourceError.SOURCE_SHARDED)
                 || ServiceException.hasCode(failure, SourceError.SOURCE_SHARD_COUNT_UNKNOWN)) {
             // The open cursor no longer orders writes before the sentinel, so its checkpoints could be early.
@@ -335,10 +350,7 @@ public final class StreamProtocol {
     private void handleDocument(EvaluatedDocument document, long nowNanos) {
         switch (position.observeChange(document.contentHash())) {
             case APPLY -> {
-                scanner.observeChange(document);
-                if (sequencer.applyChange(document) && document.isInsert()) {
-                    scanner.observeRepeatedInsert(document);
-                }
+                scanner.applyChange(document);
                 rescanReplacedCollections(nowNanos);
                 entries.appendIfFull(nowNanos);
             }
@@ -409,6 +421,7 @@ public final class StreamProtocol {
                 && scanner.allowsCheckpoint(nowNanos)
                 && admitCheckpoint(event.knownEpoch(), sentinel.getCheckpointCounter(), nowNanos)
                 && sequencer.createCheckpoint(checkpointLowerBound)) {
+            scanner.answerWithoutCheck();
             boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
             if (isFirstOfTerm) {
                 hasPublishedOwnBarrier = true;
@@ -487,6 +500,8 @@ public final class StreamProtocol {
             return;
         }
         mergeChunks(nowNanos);
+        scanner.answerRequests();
+        rescanReplacedCollections(nowNanos);
         if (suspension == null && !areScansPaused) {
             scanner.startComparisons(limits);
         }

@@ -55,12 +55,11 @@ class SequencerTest {
 
         observeSentinel(11, REQUEST);
         assertThat(sequencer.createCheckpoint(0)).isFalse();
-        assertThat(sequencer.finishEntry(0, null).requests()).isEmpty();
+        assertThat(takeAnswers()).isEmpty();
 
         observeSentinel(12);
         assertThat(sequencer.createCheckpoint(0)).isTrue();
-        assertThat(sequencer.finishEntry(0, null).requests())
-                .containsExactly(new ObservedRequest(1, 2, CheckpointIds.fromCounter(11)));
+        assertThat(takeAnswers()).containsExactly(new ObservedRequest(1, 2, CheckpointIds.fromCounter(11)));
     }
 
     @Test
@@ -72,7 +71,7 @@ class SequencerTest {
         observeSentinel(12);
         assertThat(sequencer.createCheckpoint(checkpointLowerBound)).isTrue();
 
-        assertThat(sequencer.finishEntry(0, null).requests()).isEmpty();
+        assertThat(takeAnswers()).isEmpty();
     }
 
     @Test
@@ -147,6 +146,11 @@ class SequencerTest {
                 .map(bucket -> new Row(bucket, key, data, data.computeHash()))
                 .toList();
         return new EvaluatedDocument("orders", key, rows, IndexRecords.encodeRows(rows), 1);
+    }
+
+    private List<ObservedRequest> takeAnswers() {
+        sequencer.answerRequests(sequencer.getHighestCounter());
+        return sequencer.finishEntry(0, null).requests();
     }
 
     private void observeSentinel(long counter, Stamp.CheckpointRequest... requests) {

@@ -18,6 +18,7 @@ import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Finding;
+import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Source;
@@ -31,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -169,19 +172,37 @@ public final class MongoSource implements Source {
 
     @Override
     public CollectionListing listCollections(CollectionFilter filter) {
+        return runRead(catalogTimeout, session -> readListing(session, filter));
+    }
+
+    @Override
+    public CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys) {
         return runRead(catalogTimeout, session -> {
-            Bytes sentinelDocument = SentinelCollection.readSentinel(session);
-            // Streams poll this, so it also notices a source that gains a shard while their cursors stay open.
-            var catalog = new Catalog(session, clients.detectDialect(session));
-            List<Catalog.Entry> entries = catalog.listSupportedEntries(filter);
-            return new CollectionListing(
-                    sentinelDocument,
-                    entries.stream()
-                            .map(entry -> new CollectionInfo(entry.name(), entry.identity()))
-                            .toList(),
-                    catalog.getDialect() == SourceDialect.DOCUMENTDB,
-                    postImageEnabler.enablePostImages(catalog, entries));
+            CollectionListing listing = readListing(session, filter);
+            Set<String> collectionsWithoutKey = new TreeSet<>();
+            keys.forEach((collection, key) -> {
+                var scanner =
+                        new CollectionScanner(session, createCatalog(session), collection, catalogTimeout.getTimeout());
+                if (!scanner.findMissingKeys(List.of(key)).isEmpty()) {
+                    collectionsWithoutKey.add(collection);
+                }
+            });
+            return new CatalogCheck(listing, collectionsWithoutKey);
         });
+    }
+
+    private CollectionListing readListing(PinnedSession session, CollectionFilter filter) {
+        Bytes sentinelDocument = SentinelCollection.readSentinel(session);
+        // Streams poll this, so it also notices a source that gains a shard while their cursors stay open.
+        var catalog = new Catalog(session, clients.detectDialect(session));
+        List<Catalog.Entry> entries = catalog.listSupportedEntries(filter);
+        return new CollectionListing(
+                sentinelDocument,
+                entries.stream()
+                        .map(entry -> new CollectionInfo(entry.name(), entry.identity()))
+                        .toList(),
+                catalog.getDialect() == SourceDialect.DOCUMENTDB,
+                postImageEnabler.enablePostImages(catalog, entries));
     }
 
     @Override

@@ -1,0 +1,26 @@
+# On DocumentDB, a request that followed a drop, `$out` or a new shard was answered early
+
+Found by an independent model tester.
+
+**Symptom.** On the simulator, the answered checkpoint still had the rows of a dropped collection for up to 0.8 s, and those that a `$out` with 3,000 new keys
+had removed for 7.5 s. Requests were also answered for 0.9 s after the source reported a second shard.
+
+**Cause.** A bump proves only that the stream has seen every earlier *event*. These changes have none, and the polls and probes that found them ran on a timer.
+
+**Fix.** `AnswerGate` withholds answers until a check that began after their bump has counted the shards, listed the collections and found one old key of
+each, its reference key. A truncation removes all keys, so one suffices if it is older than the truncation. `ReferenceKey` therefore keeps a key until an event
+removes it, and logs it for the next leader. A new collection can be the target of a rename, so answers wait for its scan. Checkpoints do not wait.
+
+The check cannot run beside the bump, because the leader learns of a request only from that bump's event.
+
+**What remains.**
+
+- A reference key that the application inserts again between the bump and the check hides the truncation from that one check.
+- A scan that overlaps a truncation can choose a later key as the reference key. The periodic probe still finds the older ones.
+- Answers do not wait for the scan of a new collection whose inserts number at least 1,000 and account for its unscanned documents. Otherwise a bulk load
+  could stop all confirmations for as long as it lasts.
+
+**Tests.** `UnreportedChangeTest`.
+
+**Cost.** On DocumentDB, each confirmation waits for one or two checks, each of four commands and one for each collection. A stream has one command in flight while
+requests arrive. If checks fail, answers stop. ReferenceKeys are a new key of the index, which earlier releases store and ignore. On MongoDB, a new leader's first answer waits for its first poll.

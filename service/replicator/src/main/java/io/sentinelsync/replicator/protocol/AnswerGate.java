@@ -1,0 +1,258 @@
+package io.sentinelsync.replicator.protocol;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.CatalogCheck;
+import io.sentinelsync.stream.StreamState;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Withholds the answers to checkpoint requests on a source that drops, renames and truncates collections without events (P3).
+ * A check that starts after a request's sentinel event must show one shard, the identities that the stream has recorded, and
+ * the {@link ReferenceKey} of each collection. A new collection that it lists can be the target of a rename, so its scan must end
+ * too. One check is in progress at a time, and serves all earlier requests.
+ *
+ * <p>A missing reference key can be a delete that the stream has yet to apply. An update or delete of that key proves that it still
+ * existed after the requests. If a barrier arrives first, the check is repeated, because the server may have lacked the
+ * key's insert. The same outcome then shows a removal without an event.
+ */
+final class AnswerGate {
+    /** The scan of a new collection with fewer inserts is short, or else the inserts did not create that collection. */
+    private static final int MIN_BULK_INSERT_COUNT = 1000;
+
+    private static final class Check {
+        final long id;
+        final SentinelId lowWatermark;
+        final long checkpointCounter;
+
+        /** The index key, by collection, of each reference key that neither the reply nor an event has shown. */
+        final Map<String, Bytes> missingKeys;
+
+        /** The listed collections whose scan has not ended. */
+        final Set<String> unscannedCollections = new HashSet<>();
+
+        boolean hasReply;
+
+        /** Only a poll causes the rescan, because this listing can be older than the recorded identities. */
+        boolean hasReplacedCollections;
+
+        long barrierIndex;
+
+        Check(long id, SentinelId lowWatermark, long checkpointCounter, Map<String, Bytes> missingKeys) {
+            this.id = id;
+            this.lowWatermark = lowWatermark;
+            this.checkpointCounter = checkpointCounter;
+            this.missingKeys = missingKeys;
+        }
+    }
+
+    private final IndexOverlay index;
+    private final Sequencer sequencer;
+    private final BarrierScheduler barriers;
+    private final CollectionCatalog catalog;
+    private final PendingRanges ranges;
+    private final StreamEffects effects;
+    private final FailureStreak failures;
+    private final Map<String, ReferenceKey> referenceKeys = new TreeMap<>();
+    private final Multiset<String> insertCounts = HashMultiset.create();
+
+    /** The reference keys that the previous check missed, and that have had no event since. */
+    private Map<String, Bytes> suspectedKeys = new HashMap<>();
+
+    private long lastCheckId;
+    private @Nullable Check check;
+
+    AnswerGate(
+            IndexOverlay index,
+            Sequencer sequencer,
+            BarrierScheduler barriers,
+            CollectionCatalog catalog,
+            PendingRanges ranges,
+            StreamEffects effects,
+            long stallTimeoutNanos) {
+        this.index = index;
+        this.sequencer = sequencer;
+        this.barriers = barriers;
+        this.catalog = catalog;
+        this.ranges = ranges;
+        this.effects = effects;
+        failures = new FailureStreak(stallTimeoutNanos);
+    }
+
+    /** Applies {@code document} to the sequencer and the reference keys, and returns whether the index had its key. */
+    boolean applyChange(EvaluatedDocument document) {
+        String collection = document.collection();
+        ReferenceKey referenceKey = getReferenceKey(collection);
+        boolean wasIndexed = sequencer.applyChange(document);
+        referenceKey.observeChange(document, wasIndexed);
+        suspectedKeys.remove(collection, document.indexKey());
+        if (!document.isInsert()) {
+            if (check != null) {
+                check.missingKeys.remove(collection, document.indexKey());
+            }
+        } else if (insertCounts.count(collection) < Integer.MAX_VALUE) {
+            insertCounts.add(collection);
+        }
+        return wasIndexed;
+    }
+
+    /** Reports a merged page of {@code collection}. An early reference key also reveals a truncation during the rest of the scan. */
+    void observeScan(String collection, boolean hasRecords) {
+        ReferenceKey referenceKey = getReferenceKey(collection);
+        referenceKey.observeScan();
+        if (hasRecords) {
+            referenceKey.searchIfDue();
+        }
+    }
+
+    /** Reports a poll that found no replaced collection. A check whose listing it contradicts is repeated. */
+    void observePoll() {
+        if (check != null && needsPoll(check)) {
+            check = null;
+        }
+        Set<String> collections = listCollections();
+        referenceKeys.keySet().retainAll(collections);
+        insertCounts.retainAll(collections);
+    }
+
+    /** Discards the check in progress, whose requests a snapshot has discarded too. */
+    void observeRescan(Collection<String> scope) {
+        insertCounts.removeAll(scope);
+        suspectedKeys.clear();
+        check = null;
+        failures.recordSuccess();
+    }
+
+    void logReferenceKeys() {
+        referenceKeys.values().forEach(referenceKey -> referenceKey.logKey(sequencer));
+    }
+
+    void startCheckIfDue(SentinelId lastSentinel, long nowNanos) {
+        // Only a successful check ends a stall, during which no checkpoint covers further requests.
+        if (check != null
+                || sequencer.getState() != StreamState.STREAMING
+                || !(sequencer.hasCoveredRequests() || failures.getLastReason() != null)
+                || !failures.isRetryDue(nowNanos)) {
+            return;
+        }
+        Map<String, Bytes> indexKeys = new TreeMap<>();
+        for (String collection : listCollections()) {
+            Bytes indexKey = getReferenceKey(collection).findIndexKey();
+            if (indexKey != null) {
+                indexKeys.put(collection, indexKey);
+            }
+        }
+        check = new Check(++lastCheckId, lastSentinel, sequencer.getHighestCounter(), indexKeys);
+        effects.checkCatalog(lastCheckId, new TreeMap<>(Maps.transformValues(indexKeys, IndexKeys::decodeDocumentKey)));
+    }
+
+    /** Returns whether the caller must poll, because the listing differs from the recorded identities. */
+    boolean completeCheck(long checkId, CatalogCheck reply, long nowNanos) {
+        Check current = check;
+        if (current == null || current.id != checkId) {
+            return false;
+        }
+        if (!failures.checkFreshness(SentinelDocument.parse(reply.listing().sentinel()), current.lowWatermark, nowNanos)) {
+            check = null;
+            return false;
+        }
+        current.hasReply = true;
+        current.hasReplacedCollections =
+                !catalog.findReplacedCollections(reply.listing().collections()).isEmpty();
+        reply.listing().collections().stream().map(CollectionInfo::name).forEach(current.unscannedCollections::add);
+        current.missingKeys.keySet().retainAll(reply.collectionsWithoutKey());
+        if (!current.missingKeys.isEmpty()) {
+            current.barrierIndex = barriers.requestBarrier();
+        }
+        return needsPoll(current);
+    }
+
+    void failCheck(long checkId, Throwable failure, long nowNanos) {
+        if (check != null && check.id == checkId) {
+            check = null;
+            failures.recordFailure(failure, nowNanos);
+        }
+    }
+
+    /** Answers the requests of a check that has passed. Returns the collections that it has shown to be truncated. */
+    Set<String> evaluateCheck() {
+        Check current = check;
+        if (current == null || !current.hasReply || needsPoll(current)) {
+            return Set.of();
+        }
+        current.unscannedCollections.retainAll(listPossibleRenameTargets());
+        if (current.missingKeys.isEmpty()) {
+            suspectedKeys.clear();
+            if (current.unscannedCollections.isEmpty()) {
+                check = null;
+                sequencer.answerRequests(current.checkpointCounter);
+            }
+            return Set.of();
+        }
+        if (!barriers.isObserved(current.barrierIndex)) {
+            return Set.of();
+        }
+        check = null;
+        Set<String> truncated = Maps.difference(suspectedKeys, current.missingKeys)
+                .entriesInCommon()
+                .keySet();
+        suspectedKeys = current.missingKeys;
+        return truncated;
+    }
+
+    /** Returns whether answers wait for the scan of a collection. */
+    boolean isWaitingForScan() {
+        return check != null && !check.unscannedCollections.isEmpty();
+    }
+
+    @Nullable
+    Reason findStall(long nowNanos) {
+        return failures.findStall(nowNanos);
+    }
+
+    private boolean needsPoll(Check current) {
+        return current.hasReplacedCollections || !current.unscannedCollections.stream().allMatch(catalog::hasIdentity);
+    }
+
+    /**
+     * Returns the collections with pending ranges, except those whose inserts account for all documents that remain to be
+     * scanned. The scan of a bulk load can last as long as the load, and must not stop all answers meanwhile.
+     */
+    private Set<String> listPossibleRenameTargets() {
+        Map<String, Long> documentCounts = ranges.listRanges().stream()
+                .collect(Collectors.toMap(PendingRange::collection, PendingRange::estimatedDocumentCount, Long::sum));
+        documentCounts
+                .entrySet()
+                .removeIf(entry ->
+                        insertCounts.count(entry.getKey()) >= Math.max(MIN_BULK_INSERT_COUNT, entry.getValue()));
+        return documentCounts.keySet();
+    }
+
+    /** Returns every collection of which the index can have a key. */
+    private Set<String> listCollections() {
+        Set<String> collections = new TreeSet<>(catalog.listNames());
+        ranges.listRanges().forEach(range -> collections.add(range.collection()));
+        return collections;
+    }
+
+    private ReferenceKey getReferenceKey(String collection) {
+        return referenceKeys.computeIfAbsent(collection, name -> new ReferenceKey(name, index));
+    }
+}

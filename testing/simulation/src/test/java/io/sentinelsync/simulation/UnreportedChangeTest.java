@@ -1,0 +1,188 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A request follows a change for which the source has no event. Its answer must include that change (P3). */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("listSeeds")
+class UnreportedChangeTest extends ScenarioTestBase {
+    private static final String PARTS = "parts";
+
+    UnreportedChangeTest(long seed) {
+        super(seed);
+        source.maxReadLagCommits = 20;
+    }
+
+    @Test
+    void answersAfterDrop() {
+        simulation.moveCollectionSilently(ORDERS, null);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterRenameIntoRules() {
+        source.renameIntoRules(PARTS, FIRST_OWNER);
+        stream.checker.exemptCollection(PARTS);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterRenameIntoRulesAndInsert() {
+        source.renameIntoRules(PARTS, FIRST_OWNER);
+        stream.checker.exemptCollection(PARTS);
+        putParts(1, 2);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersDuringScanOfBulkLoad() {
+        source.beforeChunkRead = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The scan is slow.");
+        };
+        long changeCount = stream.getProgress().changeCount();
+        for (int count = 0; count < 1000; count++) {
+            source.deleteDocument(PARTS, 0);
+            putParts(0, 1);
+        }
+        simulation.runUntil(() -> stream.getProgress().changeCount() == changeCount + 1999);
+
+        assertAnswerEqualsSource();
+
+        assertThat(stream.getScanPlan().ranges()).isNotEmpty();
+    }
+
+    @Test
+    void answersAlthoughEachCheckListsAnotherNewCollection() {
+        var collectionCount = new AtomicInteger();
+        source.beforeCheck = () -> source.putDocument(PARTS + collectionCount.incrementAndGet(), 0, FIRST_OWNER, false);
+
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(5));
+
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
+    }
+
+    @Test
+    void mistakesNoLaggingServerForTruncation() {
+        for (int count = 0; count < 300; count++) {
+            stream.requestCheckpoint();
+            source.deleteDocument(PARTS, count % 3);
+            loop.runFor(loop.drawDuration(10));
+            putParts(count % 3, count % 3 + 1);
+            source.deleteDocument(PARTS, (count + 2) % 3);
+            loop.runFor(loop.drawDuration(50));
+        }
+
+        assertConvergesWithoutResnapshot();
+    }
+
+    @Test
+    void answersAfterOutWithEmptyResult() {
+        simulation.truncateCollection(ORDERS);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterOutWithNewKeys() {
+        putParts(150, 151);
+        assertConvergesWithoutResnapshot();
+
+        simulation.truncateCollection(PARTS);
+        putParts(0, 100);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterOutThatFollowsDeleteOfReferenceKey() {
+        putParts(150, 151);
+        assertConvergesWithoutResnapshot();
+
+        source.deleteDocument(PARTS, 150);
+        putParts(160, 161);
+        simulation.truncateCollection(PARTS);
+        putParts(0, 100);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterOutWhoseInsertsPreviousLeaderLogged() {
+        putParts(150, 151);
+        assertConvergesWithoutResnapshot();
+        long changeCount = stream.getProgress().changeCount();
+        failChecks(SourceError.SOURCE_UNAVAILABLE);
+        simulation.truncateCollection(PARTS);
+        putParts(0, 100);
+        simulation.runUntil(() -> stream.getProgress().changeCount() == changeCount + 100);
+
+        stream.getLeader().crashLeader();
+        source.beforeCheck = () -> {};
+        stream.electLeader();
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersNothingOnceSourceIsSharded() {
+        failChecks(SourceError.SOURCE_SHARDED);
+
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(10));
+
+        assertThat(stream.checker.isAnswered(nonce)).isFalse();
+        source.beforeCheck = () -> {};
+        assertConvergesWithoutResnapshot();
+    }
+
+    @Test
+    void answersAlthoughDeletesRemoveEveryReferenceKey() {
+        putParts(0, 1);
+        source.beforeCheck = () -> {
+            source.deleteDocument(PARTS, 0);
+            loop.scheduleTask(Duration.ZERO, () -> putParts(0, 1));
+        };
+
+        long nonce = stream.requestCheckpoint();
+        simulation.runUntil(() -> stream.checker.isAnswered(nonce));
+
+        source.beforeCheck = () -> {};
+        assertConvergesWithoutResnapshot();
+    }
+
+    @Test
+    void checksNothingOnSourceThatReportsEveryChange() {
+        source.hasSilentChanges = false;
+        loop.runFor(Duration.ofSeconds(5));
+        var checkCount = new AtomicInteger();
+        source.beforeCheck = checkCount::incrementAndGet;
+
+        putParts(0, 1);
+        assertConvergesWithoutResnapshot();
+
+        assertThat(checkCount).hasValue(0);
+    }
+
+    private void putParts(int startId, int endId) {
+        IntStream.range(startId, endId).forEach(id -> source.putDocument(PARTS, id, FIRST_OWNER, false));
+    }
+
+    private void failChecks(SourceError error) {
+        source.beforeCheck = () -> {
+            throw new SourceException(error, "The check failed.");
+        };
+    }
+}
