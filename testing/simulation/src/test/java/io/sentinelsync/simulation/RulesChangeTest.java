@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.RowKey;
 import io.sentinelsync.stream.RulesRevisions;
 import java.time.Duration;
@@ -23,6 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RulesChangeTest {
     private static final String ORDERS = "orders";
     private static final String PARTS = "parts";
+    private static final String LOGS = "logs";
+    private static final CollectionFilter WITH_LOGS = CollectionFilter.of(List.of(ORDERS, LOGS), List.of());
     private static final CollectionFilter ONLY_ORDERS = CollectionFilter.of(List.of(ORDERS), List.of());
     private static final CollectionFilter WITH_PARTS = CollectionFilter.of(List.of(ORDERS, PARTS), List.of());
     private static final int FIRST_OWNER = 1;
@@ -136,6 +140,31 @@ class RulesChangeTest {
     }
 
     @Test
+    void keepsAnsweringWhileChangeWaitsForBackgroundScanOutsideItsScope() {
+        startSlowScanOfNewCollection();
+
+        stream.changeRules(WITH_LOGS, Map.of(ORDERS, SECOND_OWNER));
+        loop.runFor(Duration.ofSeconds(2));
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(2));
+
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
+        simulation.source.beforeChunkRead = () -> {};
+        simulation.awaitConvergence();
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void waitsForNoBackgroundScanOfCollectionThatChangeRemoves() {
+        startSlowScanOfNewCollection();
+
+        stream.changeRules(ONLY_ORDERS, Map.of());
+        loop.runFor(Duration.ofSeconds(2));
+
+        assertThat(stream.getProgress().rules().applied()).isEqualTo(2);
+    }
+
+    @Test
     void returnsToEarlierRulesAtAnyPointOfChange() {
         stream.changeRules(WITH_PARTS, Map.of(PARTS, FIRST_OWNER));
         convergeAndTakeOperations();
@@ -170,6 +199,18 @@ class RulesChangeTest {
         simulation.awaitConvergence();
         assertThat(stream.events).anyMatch(event -> event.hasCode(ReplicatorError.RULES_CHANGE_LOST));
         assertThat(stream.getProgress().resnapshotCount()).isEqualTo(1);
+    }
+
+    private void startSlowScanOfNewCollection() {
+        simulation.source.hasSilentChanges = false;
+        stream.changeRules(WITH_LOGS, Map.of());
+        simulation.awaitConvergence();
+        simulation.source.beforeChunkRead = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The scan is slow.");
+        };
+        simulation.source.putDocument(LOGS, 0, FIRST_OWNER, false);
+        simulation.runUntil(() -> !stream.getScanPlan().ranges().isEmpty()
+                || stream.getLeader().protocol.getHealth(loop.getNanos()).stall() != null);
     }
 
     private void writeFor(Duration duration) {

@@ -10,8 +10,8 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
-import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CatalogCheck;
+import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -169,7 +168,8 @@ final class AnswerGate {
         if (current == null || current.id != checkId) {
             return false;
         }
-        if (!failures.checkFreshness(SentinelDocument.parse(reply.listing().sentinel()), current.lowWatermark, nowNanos)) {
+        if (!failures.checkFreshness(
+                SentinelDocument.parse(reply.listing().sentinel()), current.lowWatermark, nowNanos)) {
             check = null;
             return false;
         }
@@ -228,7 +228,8 @@ final class AnswerGate {
     }
 
     private boolean needsPoll(Check current) {
-        return current.hasReplacedCollections || !current.unscannedCollections.stream().allMatch(catalog::hasIdentity);
+        return current.hasReplacedCollections
+                || !current.unscannedCollections.stream().allMatch(catalog::hasIdentity);
     }
 
     /**
@@ -247,8 +248,8 @@ final class AnswerGate {
 
     /** Returns every collection of which the index can have a key. */
     private Set<String> listCollections() {
-        Set<String> collections = new TreeSet<>(catalog.listNames());
-        ranges.listRanges().forEach(range -> collections.add(range.collection()));
+        Set<String> collections = ranges.listCollections();
+        collections.addAll(catalog.listNames());
         return collections;
     }
 

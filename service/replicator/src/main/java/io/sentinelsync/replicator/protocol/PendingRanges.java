@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The disjoint key ranges that a stream has yet to scan, by key and by channel. */
@@ -85,6 +86,13 @@ final class PendingRanges {
 
     List<PendingRange> listRanges() {
         return List.copyOf(rangesByStart.values());
+    }
+
+    /** Returns a new set of the collections that have a range. */
+    Set<String> listCollections() {
+        return rangesByStart.values().stream()
+                .map(PendingRange::collection)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     int getCount() {

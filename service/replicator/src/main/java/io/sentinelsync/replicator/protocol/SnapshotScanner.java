@@ -16,7 +16,6 @@ import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +104,14 @@ final class SnapshotScanner {
 
     /** Returns the collections that are scanned in whole or in part. The next poll plans a scan of any other. */
     Set<String> listCollections() {
-        Set<String> collections = new TreeSet<>(catalog.getIdentities().keySet());
-        ranges.listRanges().forEach(range -> collections.add(range.collection()));
+        Set<String> collections = listPendingCollections();
+        collections.addAll(catalog.getIdentities().keySet());
         return collections;
+    }
+
+    /** Returns a new set of the collections that have a pending range. */
+    Set<String> listPendingCollections() {
+        return ranges.listCollections();
     }
 
     /** Makes the next poll plan a scan of each collection in {@code scope}, and returns whether any progress is lost. */
@@ -188,8 +192,7 @@ final class SnapshotScanner {
     private void observeRepeatedInsert(EvaluatedDocument document) {
         String collection = document.collection();
         if (sequencer.getState() == StreamState.STREAMING
-                || (catalog.hasIdentity(collection)
-                        && ranges.findRange(collection, document.indexKey()) == null)) {
+                || (catalog.hasIdentity(collection) && ranges.findRange(collection, document.indexKey()) == null)) {
             replacedCollections = catalog.widenScope(Set.of(collection));
         }
     }
@@ -287,7 +290,10 @@ final class SnapshotScanner {
     }
 
     void startReads(SentinelId sentinel, ResourceLimits limits, boolean isUrgent) {
-        Priority urgency = estimatedDocumentCount < MIN_SHARED_DOCUMENT_COUNT ? Priority.IMMEDIATE : Priority.URGENT;
+        // A change of rules is applied in place only if its scan is small.
+        boolean isSmall = estimatedDocumentCount < MIN_SHARED_DOCUMENT_COUNT
+                || (isUrgent && reason.hasCode(ReplicatorError.RULES_CHANGED));
+        Priority urgency = isSmall ? Priority.IMMEDIATE : Priority.URGENT;
         chunks.startReads(sentinel, limits, isUrgent || answers.isWaitingForScan() ? urgency : Priority.BACKGROUND);
     }
 

@@ -6,6 +6,7 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,10 @@ public final class SnapshotTransitions {
     private final EntryAppender entries;
     private @Nullable RulesChange rulesChange;
     private long rulesBarrierIndex;
+
+    /** The collections for whose scans {@link #rulesChange} waits, or null before its barrier has arrived. */
+    private @Nullable Set<String> awaitedScans;
+
     private boolean isSuperseded;
 
     SnapshotTransitions(
@@ -81,6 +86,7 @@ public final class SnapshotTransitions {
         if (change.revision() > (rulesChange == null ? sequencer.getAppliedRevision() : rulesChange.revision())) {
             rulesChange = change;
             rulesBarrierIndex = barriers.requestBarrier();
+            awaitedScans = null;
         }
     }
 
@@ -91,7 +97,7 @@ public final class SnapshotTransitions {
      */
     boolean changeRulesIfDue(long nowNanos) {
         RulesChange change = rulesChange;
-        if (change == null || !barriers.isObserved(rulesBarrierIndex)) {
+        if (change == null || !barriers.isObserved(rulesBarrierIndex) || isDeferred(change)) {
             return false;
         }
         // Publishes the last checkpoint of the previous rules, so that its requests do not wait for the scan.
@@ -114,6 +120,20 @@ public final class SnapshotTransitions {
         cursor.closeCursor(nowNanos);
         isSuperseded = true;
         return true;
+    }
+
+    /**
+     * A snapshot ends only when no range is pending, so it would stop all checkpoints for the rest of a background scan. The
+     * change therefore waits for the scans outside its scope, but for none that starts while it waits.
+     */
+    private boolean isDeferred(RulesChange change) {
+        Set<String> scans = scanner.listPendingCollections();
+        scans.removeIf(change.scope());
+        if (awaitedScans != null) {
+            scans.retainAll(awaitedScans);
+        }
+        awaitedScans = scans;
+        return sequencer.getState() == StreamState.STREAMING && !scans.isEmpty();
     }
 
     /** Returns whether the log names later rules than those with which this instance's events and chunks are evaluated. */
