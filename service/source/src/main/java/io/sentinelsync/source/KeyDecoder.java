@@ -23,8 +23,10 @@ import org.bson.BsonObjectId;
 import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
+import org.bson.BsonType;
 import org.bson.BsonUndefined;
 import org.bson.BsonValue;
+import org.bson.io.BsonOutput;
 import org.bson.types.ObjectId;
 
 /** Decodes what {@link KeyEncoder} wrote. */
@@ -33,6 +35,48 @@ final class KeyDecoder {
 
     static BsonValue readValue(BinaryReader reader) {
         return readContent(reader.readByte(), reader);
+    }
+
+    /**
+     * Writes the value as a BSON element. Unlike a {@link BsonValue}, that keeps invalid UTF-8 and repeated field names in
+     * strings, documents and arrays.
+     */
+    static void copyValue(BinaryReader reader, String name, BsonOutput output) {
+        copyContent(reader.readByte(), Bytes.fromUtf8(name), reader, output);
+    }
+
+    private static void copyContent(int tag, Bytes name, BinaryReader reader, BsonOutput output) {
+        switch (tag) {
+            case KeyTags.STRING -> {
+                writeHeader(BsonType.STRING, name, output);
+                Bytes text = readRawText(reader);
+                output.writeInt32(text.length() + 1);
+                output.writeBytes(text.toArray());
+                output.writeByte(0);
+            }
+            case KeyTags.DOCUMENT, KeyTags.ARRAY -> {
+                writeHeader(tag == KeyTags.ARRAY ? BsonType.ARRAY : BsonType.DOCUMENT, name, output);
+                RawBson.writeDocument(output, () -> {
+                    for (int childTag = reader.readByte(); childTag != KeyTags.END; childTag = reader.readByte()) {
+                        copyContent(childTag, readRawText(reader), reader, output);
+                    }
+                });
+            }
+            default -> {
+                BsonValue value = readContent(tag, reader);
+                writeHeader(value.getBsonType(), name, output);
+                output.writeBytes(RawBson.scanDocument(RawBson.encodeDocument(new BsonDocument("value", value)))
+                        .seekElement("value")
+                        .getValue()
+                        .toArray());
+            }
+        }
+    }
+
+    private static void writeHeader(BsonType type, Bytes name, BsonOutput output) {
+        output.writeByte(type.getValue());
+        output.writeBytes(name.toArray());
+        output.writeByte(0);
     }
 
     private static BsonValue readContent(int tag, BinaryReader reader) {
@@ -87,11 +131,15 @@ final class KeyDecoder {
     }
 
     private static String readText(BinaryReader reader) {
+        return readRawText(reader).toUtf8();
+    }
+
+    private static Bytes readRawText(BinaryReader reader) {
         var text = new BinaryWriter();
         for (int value = reader.readByte(); value != KeyTags.END; value = reader.readByte()) {
             text.writeByte(value == KeyTags.TEXT_ESCAPE ? reader.readByte() - 1 : value);
         }
-        return text.toBytes().toUtf8();
+        return text.toBytes();
     }
 
     private static String readCString(BinaryReader reader) {

@@ -1,10 +1,14 @@
 package io.sentinelsync.source;
 
 import io.sentinelsync.bson.BsonScanner;
+import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
+import java.util.Map;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
+import org.bson.io.BasicOutputBuffer;
+import org.bson.io.BsonOutput;
 
 /** Converts between {@link Bytes} and the driver's documents. */
 public final class RawBson {
@@ -16,6 +20,26 @@ public final class RawBson {
     public static Bytes encodeDocument(BsonDocument document) {
         RawBsonDocument raw = document instanceof RawBsonDocument given ? given : new RawBsonDocument(document, CODEC);
         return Bytes.wrap(raw.getBackingArray(), raw.getByteOffset(), raw.getByteLength());
+    }
+
+    /** Returns a document whose fields have the exact values of {@code keys}, in their order. */
+    public static RawBsonDocument encodeKeys(Map<String, DocumentKey> keys) {
+        try (var output = new BasicOutputBuffer()) {
+            writeDocument(
+                    output,
+                    () -> keys.forEach(
+                            (name, key) -> KeyDecoder.copyValue(new BinaryReader(key.bytes()), name, output)));
+            return new RawBsonDocument(output.toByteArray());
+        }
+    }
+
+    /** Writes a document's length and terminator around the elements that {@code elementWriter} adds to {@code output}. */
+    static void writeDocument(BsonOutput output, Runnable elementWriter) {
+        int start = output.getPosition();
+        output.writeInt32(0);
+        elementWriter.run();
+        output.writeByte(0);
+        output.writeInt32(start, output.getPosition() - start);
     }
 
     /** Returns an immutable view that decodes fields on access. */

@@ -13,6 +13,7 @@ import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
@@ -232,14 +233,18 @@ final class CollectionScanner {
     }
 
     private void checkBound(DocumentKey bound) {
-        if (!bound.equals(DocumentKey.BEFORE_ALL) && !bound.equals(DocumentKey.AFTER_ALL) && !isExpressible(bound)) {
-            throw createKeyError(bound, "it has invalid UTF-8 or repeats a field name, so no query can name it");
+        if (bound.equals(DocumentKey.BEFORE_ALL) || bound.equals(DocumentKey.AFTER_ALL)) {
+            return;
+        }
+        DocumentKey sent = parseKey(RawBson.encodeDocument(RawBson.encodeKeys(Map.of("_id", bound))));
+        if (!sent.equals(bound) && !sent.getSuccessor().equals(bound)) {
+            throw createKeyError(bound, "it has malformed code, a pointer or a pattern, so no query can name it");
         }
     }
 
-    private static boolean isExpressible(DocumentKey bound) {
-        DocumentKey key = DocumentKey.fromBsonValue(bound.toBsonValue());
-        return key.equals(bound) || key.getSuccessor().equals(bound);
+    /** Returns whether a {@link BsonValue} can hold {@code key}, which excludes invalid UTF-8 and repeated field names. */
+    private static boolean isExpressible(DocumentKey key) {
+        return DocumentKey.fromBsonValue(key.toBsonValue()).equals(key);
     }
 
     private SourceException createKeyError(DocumentKey key, String cause) {

@@ -4,9 +4,12 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.RawBson;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -50,13 +53,12 @@ final class KeyConditions {
     }
 
     private static BsonDocument createBounds(TypeRange type, DocumentKey start, DocumentKey end) {
-        BsonDocument bounds = start.equals(type.keys().start())
-                ? new BsonDocument("$gte", type.minValue())
-                : new BsonDocument(start.isSuccessor() ? "$gt" : "$gte", start.toBsonValue());
+        Map<String, DocumentKey> bounds = new LinkedHashMap<>();
+        bounds.put(start.isSuccessor() ? "$gt" : "$gte", start);
         if (!end.equals(type.keys().end())) {
-            bounds.append(end.isSuccessor() ? "$lte" : "$lt", end.toBsonValue());
+            bounds.put(end.isSuccessor() ? "$lte" : "$lt", end);
         }
-        return bounds;
+        return RawBson.encodeKeys(bounds);
     }
 
     private static ImmutableList<TypeRange> createTypeRanges() {

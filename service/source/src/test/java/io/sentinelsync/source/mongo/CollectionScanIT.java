@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
@@ -20,6 +21,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
@@ -27,6 +29,7 @@ import org.bson.BsonInt32;
 import org.bson.BsonObjectId;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.bson.types.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +50,29 @@ class CollectionScanIT extends MongoSourceFixture {
         assertThat(source.countDocuments("orders", 3)).isEqualTo(3);
         assertThat(source.countDocuments("orders", 1L << 40)).isEqualTo(ids.size());
         assertThat(source.estimateDocumentCount("orders")).isEqualTo(ids.size());
+    }
+
+    /** The driver cannot create these IDs, so each is made by replacing a character of the encoded document. */
+    @Test
+    void endsPagesAtIdsWithInvalidUtf8OrRepeatedFieldNames() {
+        List<Bytes> documents = Stream.of(
+                        "'a'", "'a?'", "'a?b'", "'b'", "{p: 1}", "{p: 1, '!': 2}", "{p: 1, '!': [{'?': 3}]}", "{p: 2}")
+                .map(id -> new String(
+                        RawBson.encodeDocument(BsonDocument.parse("{_id: %s}".formatted(id)))
+                                .toArray(),
+                        ISO_8859_1))
+                .map(bson -> Bytes.wrap(
+                        bson.replace('?', (char) 0xFF).replace("!\0", "p\0").getBytes(ISO_8859_1)))
+                .toList();
+        server.createCollection(database, "orders")
+                .withDocumentClass(RawBsonDocument.class)
+                .insertMany(documents.stream().map(RawBson::wrapDocument).toList());
+
+        assertThat(scanKeys(1, 1, "{}"))
+                .isEqualTo(documents.stream()
+                        .map(bson -> DocumentKey.fromElement(
+                                RawBson.scanDocument(bson).seekElement("_id")))
+                        .toList());
     }
 
     @Test
