@@ -29,6 +29,7 @@ final class MongoChangeCursor implements ChangeCursor {
     private final String database;
     private final CollectionFilter filter;
     private final ChangeEventParser parser;
+    private final RepeatDetector repeats = new RepeatDetector();
     private final CursorHistory history;
     private final long counterAtOpen;
     private final MemberMonitor member;
@@ -116,6 +117,7 @@ final class MongoChangeCursor implements ChangeCursor {
     private List<ChangeEvent> parseBatch(List<Bytes> rawEvents) {
         List<ChangeEvent> events = new ArrayList<>(rawEvents.size());
         for (Bytes rawEvent : rawEvents) {
+            repeats.checkEvent(rawEvent);
             ChangeEvent event = parser.parseEvent(rawEvent);
             if (event != null) {
                 events.add(event);
