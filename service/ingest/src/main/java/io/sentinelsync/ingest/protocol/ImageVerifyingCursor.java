@@ -1,5 +1,6 @@
 package io.sentinelsync.ingest.protocol;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -39,8 +40,13 @@ class ImageVerifyingCursor implements AsyncCursor {
     /** An upper bound on the counter of the next sentinel event. */
     private long nextCounter;
 
-    /** The lowest counter that a lookup can return since the last read of the sentinel, or 0. */
+    /**
+     * The lowest counter that a lookup can return since the last read of the sentinel, or 0. Another program can lower the
+     * counter, so a read counts only until the cursor has reached it, or has delivered a batch with a break in the counters.
+     */
     private long readCounter;
+
+    private boolean hasBreak;
 
     private long pollNanos = MIN_POLL_NANOS;
 
@@ -88,14 +94,23 @@ class ImageVerifyingCursor implements AsyncCursor {
     private Batch verifyEvents(Batch batch) {
         List<ChangeEvent> verified = new ArrayList<>(batch.events());
         verified.replaceAll(event -> event instanceof SentinelChange change ? verifyEvent(change) : event);
+        if (hasBreak) {
+            hasBreak = false;
+            readCounter = 0;
+            lastVerified = null;
+        }
         return new Batch(verified, batch.hasAdvanced());
     }
 
     private SentinelChange verifyEvent(SentinelChange event) {
         SentinelId current =
                 SentinelDocument.parse(event.document()) instanceof SentinelDocument document ? document.getId() : null;
-        boolean isVerified = current != null
-                && (current.counter() < readCounter || (lastVerified != null && current.isSuccessorOf(lastVerified)));
+        boolean isSuccessor = current != null && lastVerified != null && current.isSuccessorOf(lastVerified);
+        boolean isVerified = isSuccessor || (current != null && current.counter() < readCounter);
+        hasBreak |= lastVerified != null && !isSuccessor;
+        if (isVerified && requireNonNull(current).counter() + 1 >= readCounter) {
+            readCounter = 0;
+        }
         boolean keepsDocument = isVerified || keepsNextDocument;
         keepsNextDocument = isVerified;
         lastVerified = isVerified ? current : null;
