@@ -51,9 +51,12 @@ final class MemberSelector {
     @GuardedBy("this")
     private final Set<ServerAddress> failedMembers = new HashSet<>();
 
-    /** The members that have refused {@link #token}. */
+    /** The members that have refused {@link #token}, or that lag and have delivered nothing new after it. */
     @GuardedBy("this")
     private final Set<ServerAddress> refusingMembers = new HashSet<>();
+
+    @GuardedBy("this")
+    private long firstRefusalNanos;
 
     @GuardedBy("this")
     private Request request = new Request(ReadPreference.primary(), 0, CollectionFilter.NONE, false);
@@ -79,11 +82,24 @@ final class MemberSelector {
         }
         if (newToken == null || !newToken.equals(token)) {
             refusingMembers.clear();
+        } else if (lastServer != null && isStale(lastServer, nowNanos)) {
+            refusingMembers.add(lastServer);
         }
         request = newRequest;
         token = newToken;
         lastServer = null;
         openedAtNanos = nowNanos;
+    }
+
+    /**
+     * A member that has stopped replicating, as under fsyncLock, accepts an old token and never delivers the next sentinel
+     * event. A wait for its refusal would prevent the re-snapshot for as long as it stays behind.
+     */
+    @GuardedBy("this")
+    private boolean isStale(ServerAddress member, long nowNanos) {
+        return !refusingMembers.isEmpty()
+                && nowNanos - firstRefusalNanos >= FAILURE_MEMORY_NANOS
+                && health.getMemberLag().isLagging(member);
     }
 
     /** Records a new sentinel event. Until then, each return to a failed member would start the same backlog again. */
@@ -152,6 +168,9 @@ final class MemberSelector {
                 || ServiceException.hasCode(error, SourceError.RESUME_TOKEN_REJECTED);
         if (!isRefusal || cluster.getType() != ClusterType.REPLICA_SET) {
             return error;
+        }
+        if (refusingMembers.isEmpty()) {
+            firstRefusalNanos = nowNanos;
         }
         refusingMembers.add(server);
         if (listUntriedMembers(cluster).isEmpty() && cluster.hasWritableServer() && !isDiscovering(cluster, nowNanos)) {
