@@ -50,6 +50,8 @@ public final class MongoSource implements Source {
     private final PostImageEnabler postImageEnabler = new PostImageEnabler();
     private final TimeoutLevel scanTimeout;
     private final TimeoutLevel catalogTimeout;
+    private final TimeoutLevel checkTimeout;
+    private final TimeoutLevel sentinelTimeout;
     private final ExecutorService cursorExecutor =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("source-cursor-%d"));
 
@@ -69,6 +71,8 @@ public final class MongoSource implements Source {
         sentinel = new SentinelCollection(clients);
         scanTimeout = new TimeoutLevel(settings.operationTimeout(), 1);
         catalogTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
+        checkTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
+        sentinelTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
     }
 
     /** Validates {@code settings} and connects in the background, so it succeeds while the source is down. */
@@ -93,7 +97,7 @@ public final class MongoSource implements Source {
 
     @Override
     public List<String> checkCollections(CollectionFilter filter) {
-        return runRead(
+        return runOnlyQuery(
                         catalogTimeout,
                         session -> new Catalog(session, clients.detectDialect(session)).listSupportedEntries(filter))
                 .stream()
@@ -172,17 +176,17 @@ public final class MongoSource implements Source {
 
     @Override
     public CollectionListing listCollections(CollectionFilter filter) {
-        return runRead(catalogTimeout, session -> readListing(session, filter));
+        return runOnlyQuery(catalogTimeout, session -> readListing(session, filter));
     }
 
     @Override
     public CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys) {
-        return runRead(catalogTimeout, session -> {
+        return runOnlyQuery(checkTimeout, session -> {
             CollectionListing listing = readListing(session, filter);
             Set<String> collectionsWithoutKey = new TreeSet<>();
             keys.forEach((collection, key) -> {
                 var scanner =
-                        new CollectionScanner(session, createCatalog(session), collection, catalogTimeout.getTimeout());
+                        new CollectionScanner(session, createCatalog(session), collection, checkTimeout.getTimeout());
                 if (!scanner.findMissingKeys(List.of(key)).isEmpty()) {
                     collectionsWithoutKey.add(collection);
                 }
@@ -256,7 +260,7 @@ public final class MongoSource implements Source {
 
     @Override
     public @Nullable Bytes readSentinel() {
-        return runRead(catalogTimeout, session -> Optional.ofNullable(SentinelCollection.readSentinel(session)))
+        return runOnlyQuery(sentinelTimeout, session -> Optional.ofNullable(SentinelCollection.readSentinel(session)))
                 .orElse(null);
     }
 
@@ -316,6 +320,13 @@ public final class MongoSource implements Source {
                 scanTimeout,
                 session -> scan.apply(
                         new CollectionScanner(session, createCatalog(session), collection, scanTimeout.getTimeout())));
+    }
+
+    /** Like {@link #runRead}, for the only kind of query that uses {@code timeout}. */
+    private <T> T runOnlyQuery(TimeoutLevel timeout, Function<PinnedSession, T> read) {
+        T result = runRead(timeout, read);
+        timeout.recordOnlyQuery(System.nanoTime());
+        return result;
     }
 
     private <T> T runRead(TimeoutLevel timeout, Function<PinnedSession, T> read) {

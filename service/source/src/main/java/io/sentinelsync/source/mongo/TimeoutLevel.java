@@ -25,6 +25,12 @@ final class TimeoutLevel {
     private boolean hasTimedOut;
 
     @GuardedBy("this")
+    private long timedOutAtNanos;
+
+    @GuardedBy("this")
+    private boolean hasSlowReply;
+
+    @GuardedBy("this")
     private long resetAtNanos;
 
     @GuardedBy("this")
@@ -50,13 +56,19 @@ final class TimeoutLevel {
 
     /**
      * Records a timeout on a server that still answers heartbeats. It is attributed to a frozen socket unless it
-     * repeats before a later sentinel event, as the timeout of a slow event does.
+     * repeats before a later sentinel event, as the timeout of a slow event does. A command that began before the previous
+     * timeout is no repetition.
      */
     synchronized void recordTimeout(long nowNanos) {
         if (hasTimedOut && lastCounter <= counterAtTimeout) {
+            if (nowNanos - timedOutAtNanos < timeout.toNanos()) {
+                return;
+            }
             timeout = backoff.computeNext(timeout);
         }
         hasTimedOut = true;
+        timedOutAtNanos = nowNanos;
+        hasSlowReply = false;
         counterAtTimeout = lastCounter;
         resetAtNanos = nowNanos + getTimeout().toNanos();
     }
@@ -64,6 +76,7 @@ final class TimeoutLevel {
     synchronized void recordReply(long startNanos, long nowNanos) {
         if (!timeout.equals(backoff.initial())
                 && nowNanos - startNanos > backoff.initial().toNanos()) {
+            hasSlowReply = true;
             resetAtNanos = nowNanos + SLOW_REPLY_MEMORY_NANOS;
         }
     }
@@ -74,6 +87,14 @@ final class TimeoutLevel {
         if (counter > counterAtTimeout) {
             recordProgress(nowNanos);
         }
+    }
+
+    /** Records the success of the only query that uses this level. Without a slow reply, its timeouts came from frozen sockets. */
+    synchronized void recordOnlyQuery(long nowNanos) {
+        if (!hasSlowReply) {
+            resetAtNanos = nowNanos;
+        }
+        recordProgress(nowNanos);
     }
 
     /** Records work that a retry would not repeat: a sentinel event or a completed query. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TimeoutLevelTest {
     private final TimeoutLevel level = new TimeoutLevel(Duration.ofSeconds(1), 0);
@@ -27,6 +29,30 @@ class TimeoutLevelTest {
         level.recordTimeout(SECONDS.toNanos(5));
 
         assertThat(level.getTimeout()).hasSeconds(1);
+    }
+
+    @Test
+    void growsOnceForConcurrentTimeouts() {
+        for (int expectedSeconds : List.of(1, 4)) {
+            long nowNanos = SECONDS.toNanos(expectedSeconds);
+            for (int command = 0; command < 6; command++) {
+                level.recordTimeout(nowNanos + command);
+            }
+            assertThat(level.getTimeout()).hasSeconds(expectedSeconds);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "2, 4"})
+    void resetsAtSuccessOfOnlyQueryUnlessItWasSlow(int replySeconds, int expectedSeconds) {
+        level.recordTimeout(0);
+        level.recordTimeout(SECONDS.toNanos(1));
+        long nowNanos = SECONDS.toNanos(1 + replySeconds);
+
+        level.recordReply(SECONDS.toNanos(1), nowNanos);
+        level.recordOnlyQuery(nowNanos);
+
+        assertThat(level.getTimeout()).hasSeconds(expectedSeconds);
     }
 
     @Test
