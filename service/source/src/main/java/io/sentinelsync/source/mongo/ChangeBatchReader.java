@@ -102,7 +102,9 @@ final class ChangeBatchReader implements RawEventReader {
                     SourceError.SOURCE_UNAVAILABLE,
                     "The source is responsive again; the change cursor is closed to restore its shorter read timeout.");
         }
-        int batchSize = batchSizer.computeEventCount(targetBytes);
+        int batchSize = Math.min(
+                batchSizer.computeEventCount(targetBytes),
+                history.transferLimit().getMaxEventCount());
         BsonDocument getMoreOptions = new BsonDocument("batchSize", new BsonInt32(batchSize))
                 .append(
                         "maxTimeMS",
@@ -133,7 +135,7 @@ final class ChangeBatchReader implements RawEventReader {
 
     private List<Bytes> readDirectly(CommandCursor current, BsonDocument getMoreOptions) {
         try {
-            return recordReply(current, current.readBatch(getMoreOptions));
+            return recordReply(current, runGetMore(current, getMoreOptions));
         } catch (SourceException e) {
             if (dialect == SourceDialect.MONGODB
                     && ServiceException.hasCode(e, SourceError.SOURCE_TIMEOUT)
@@ -146,7 +148,7 @@ final class ChangeBatchReader implements RawEventReader {
 
     private List<Bytes> readMonitored(CommandCursor current, BsonDocument getMoreOptions) {
         if (pendingBatch == null) {
-            pendingBatch = runAsync(() -> current.readBatch(getMoreOptions));
+            pendingBatch = runAsync(() -> runGetMore(current, getMoreOptions));
             advancedAtNanos = System.nanoTime();
             yieldCount = 0;
         }
@@ -169,6 +171,13 @@ final class ChangeBatchReader implements RawEventReader {
             throw createTimeoutError("getMore");
         }
         return List.of();
+    }
+
+    private List<Bytes> runGetMore(CommandCursor current, BsonDocument getMoreOptions) {
+        long startNanos = System.nanoTime();
+        List<Bytes> batch = current.readBatch(getMoreOptions);
+        history.transferLimit().recordBatch(batch, System.nanoTime() - startNanos);
+        return batch;
     }
 
     private List<Bytes> recordReply(CommandCursor current, List<Bytes> batch) {

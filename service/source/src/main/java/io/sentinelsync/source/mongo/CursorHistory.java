@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 record CursorHistory(
         TimeoutLevel timeout,
+        TransferLimit transferLimit,
         MemberSelector selector,
         AtomicBoolean needsLongGetMore,
         SplitPolicy splitPolicy,
@@ -19,6 +20,7 @@ record CursorHistory(
     static CursorHistory create(Duration baseTimeout, ServerHealth health) {
         return new CursorHistory(
                 new TimeoutLevel(baseTimeout, 0),
+                new TransferLimit(baseTimeout),
                 new MemberSelector(health),
                 new AtomicBoolean(),
                 new SplitPolicy(),
