@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
@@ -57,6 +58,7 @@ class SourceAdapterIT {
     private ResumeToken token;
     private long observedCounter;
     private final Set<DocumentKey> observedKeys = new TreeSet<>();
+    private final List<ChangeEvent.Discontinuity> discontinuities = new ArrayList<>();
 
     @BeforeEach
     void startSimulator(@TempDir Path directory) {
@@ -124,6 +126,21 @@ class SourceAdapterIT {
     }
 
     @Test
+    void reportsWritesUnderTemporaryNameButNotThoseOfDroppedCollection() {
+        getCollection("orders").insertOne(BsonDocument.parse("{_id: 1, version: 1}"));
+        getCollection("orders").renameCollection(new MongoNamespace(EmbeddedSimulator.DATABASE, "renamed"));
+        getCollection("renamed").replaceOne(new BsonDocument(), BsonDocument.parse("{_id: 1, version: 2}"));
+        getCollection("renamed").renameCollection(new MongoNamespace(EmbeddedSimulator.DATABASE, "orders"));
+        getCollection("dropped").insertOne(BsonDocument.parse("{_id: 1, version: 3}"));
+        getCollection("dropped").drop();
+
+        confirmBump();
+
+        assertThat(discontinuities).map(ChangeEvent.Discontinuity::collections).containsOnly(List.of("orders"));
+        assertThat(discontinuities).allMatch(event -> event.reason().contains("renamed"));
+    }
+
+    @Test
     void passesChecksUntilSourceGetsSecondShard() {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(source.checkSource(FILTER))
@@ -183,6 +200,8 @@ class SourceAdapterIT {
                             .longValue())
                     .isEqualTo(observedCounter);
             token = change.token();
+        } else if (event instanceof ChangeEvent.Discontinuity discontinuity) {
+            discontinuities.add(discontinuity);
         } else {
             observedKeys.add(((DocumentChange) event).key());
         }

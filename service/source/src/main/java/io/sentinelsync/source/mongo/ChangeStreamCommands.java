@@ -8,6 +8,7 @@ import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SentinelStore;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -47,6 +48,16 @@ final class ChangeStreamCommands {
                 .append("pipeline", pipeline)
                 .append("cursor", new BsonDocument("batchSize", new BsonInt32(0)))
                 .append("comment", new BsonString(streamId.toString()));
+    }
+
+    /** Returns a DocumentDB {@code aggregate} for all collections of {@code database} except {@code excludedNames}. */
+    static BsonDocument selectAllExcept(BsonDocument aggregate, String database, Set<String> excludedNames) {
+        var names = new BsonArray(excludedNames.stream().map(BsonString::new).toList());
+        BsonDocument query =
+                new BsonDocument("ns.db", new BsonString(database)).append("ns.coll", new BsonDocument("$nin", names));
+        BsonDocument widened = aggregate.clone();
+        widened.getArray("pipeline").set(1, new BsonDocument("$match", query));
+        return widened;
     }
 
     /**

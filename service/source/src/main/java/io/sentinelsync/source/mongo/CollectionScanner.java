@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.common.collect.Maps;
 import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
@@ -12,6 +13,7 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,6 +91,26 @@ final class CollectionScanner {
                 .map(DocumentKey::fromBsonValue)
                 .collect(Collectors.toSet());
         return queried.stream().filter(key -> !present.contains(key)).toList();
+    }
+
+    /** Returns whether the collection holds one of {@code documents}, with exactly its fields. */
+    boolean containsAnyDocument(Collection<Bytes> documents) {
+        Map<DocumentKey, Bytes> byKey = Maps.uniqueIndex(documents, CollectionScanner::parseKey);
+        var ids = new BsonArray(
+                byKey.keySet().stream().map(DocumentKey::toBsonValue).toList());
+        BsonDocument find =
+                createCommand("find").append("filter", new BsonDocument("_id", new BsonDocument("$in", ids)));
+        try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
+            while (!cursor.isExhausted()) {
+                for (Bytes stored : cursor.readBatch(new BsonDocument())) {
+                    Bytes expected = byKey.get(parseKey(stored));
+                    if (expected != null && RawBson.wrapDocument(stored).equals(RawBson.wrapDocument(expected))) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        }
     }
 
     List<KeyRange> splitKeyRanges(int maxRangeCount) {

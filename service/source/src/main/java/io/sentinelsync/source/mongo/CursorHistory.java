@@ -1,14 +1,17 @@
 package io.sentinelsync.source.mongo;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The state that a stream keeps across its cursors.
  *
  * @param needsLongGetMore set when a getMore timed out while the server was still executing it, until the next new sentinel event
  * @param lastCounter the counter of the last sentinel event that a cursor delivered
+ * @param excludedNames what a cursor that its {@link RenameDetector} has ended passes to the next one
  */
 record CursorHistory(
         TimeoutLevel timeout,
@@ -16,7 +19,8 @@ record CursorHistory(
         MemberSelector selector,
         AtomicBoolean needsLongGetMore,
         SplitPolicy splitPolicy,
-        AtomicLong lastCounter) {
+        AtomicLong lastCounter,
+        AtomicReference<Set<String>> excludedNames) {
     static CursorHistory create(Duration baseTimeout, ServerHealth health) {
         return new CursorHistory(
                 new TimeoutLevel(baseTimeout, 0),
@@ -24,7 +28,8 @@ record CursorHistory(
                 new MemberSelector(health),
                 new AtomicBoolean(),
                 new SplitPolicy(),
-                new AtomicLong());
+                new AtomicLong(),
+                new AtomicReference<>(Set.of()));
     }
 
     /** Records a sentinel event beyond those of the previous cursor. A reopen no longer repeats the work before it. */

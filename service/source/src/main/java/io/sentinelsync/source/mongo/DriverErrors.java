@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies the driver's exceptions by server error code, because Azure DocumentDB sends no error labels. */
@@ -151,6 +152,11 @@ final class DriverErrors {
         return error instanceof MongoCommandException rejection
                 && rejection.getErrorCode() == UNAUTHORIZED
                 && rejection.getErrorMessage().contains("requires authentication");
+    }
+
+    /** Returns whether a server may have rejected an operator of the command: BadValue, FailedToParse or CommandNotSupported. */
+    static boolean isUnsupportedQuery(SourceException error) {
+        return IntStream.of(2, 9, COMMAND_NOT_SUPPORTED).anyMatch(code -> hasServerCode(error, code));
     }
 
     static SourceException createClosedError(@Nullable Throwable cause) {

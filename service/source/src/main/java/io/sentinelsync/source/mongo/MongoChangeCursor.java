@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.bson.BsonDocument;
 import org.bson.BsonNumber;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ final class MongoChangeCursor implements ChangeCursor {
     private final CollectionFilter filter;
     private final ChangeEventParser parser;
     private final RepeatDetector repeats = new RepeatDetector();
+
+    /** Null on a source that reports renames. */
+    private final @Nullable RenameDetector renames;
+
     private final CursorHistory history;
     private final long counterAtOpen;
     private final MemberMonitor member;
@@ -45,6 +50,7 @@ final class MongoChangeCursor implements ChangeCursor {
             SourceDialect dialect,
             String database,
             CollectionFilter filter,
+            @Nullable RenameDetector renames,
             CursorHistory history,
             MemberMonitor member,
             Executor cleaner) {
@@ -52,7 +58,8 @@ final class MongoChangeCursor implements ChangeCursor {
         this.dialect = dialect;
         this.database = database;
         this.filter = filter;
-        this.parser = new ChangeEventParser(filter);
+        this.parser = new ChangeEventParser(renames == null ? filter : RenameDetector.ALL_COLLECTIONS);
+        this.renames = renames;
         this.history = history;
         counterAtOpen = history.lastCounter().get();
         this.member = member;
@@ -90,9 +97,7 @@ final class MongoChangeCursor implements ChangeCursor {
 
     private void openServerCursor(StreamId streamId, CollectionFilter selection, @Nullable ResumeToken resumeAfter) {
         try {
-            reader.openCursor(
-                    dialect == SourceDialect.DOCUMENTDB ? PinnedSession.ADMIN_DATABASE : database,
-                    ChangeStreamCommands.createAggregate(dialect, database, streamId, selection, resumeAfter));
+            runAggregate(ChangeStreamCommands.createAggregate(dialect, database, streamId, selection, resumeAfter));
         } catch (SourceException e) {
             if (e.getCause() instanceof MongoCommandException
                     && !selection.documentFilters().isEmpty()) {
@@ -105,9 +110,33 @@ final class MongoChangeCursor implements ChangeCursor {
         }
     }
 
+    private void runAggregate(BsonDocument aggregate) {
+        String commandDatabase = dialect == SourceDialect.DOCUMENTDB ? PinnedSession.ADMIN_DATABASE : database;
+        if (renames != null) {
+            try {
+                reader.openCursor(
+                        commandDatabase,
+                        ChangeStreamCommands.selectAllExcept(aggregate, database, renames.listExcludedNames()));
+                return;
+            } catch (SourceException e) {
+                // A source that lacks $nin in change streams is still replicated, with the selected names alone.
+                if (!DriverErrors.isUnsupportedQuery(e)) {
+                    throw e;
+                }
+            }
+        }
+        reader.openCursor(commandDatabase, aggregate);
+    }
+
     private List<Bytes> readBatch(long targetBytes) {
         if (closed.get()) {
             throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The change cursor is closed.");
+        }
+        if (renames != null && renames.isReopenDue()) {
+            history.excludedNames().set(renames.listExcludedNames());
+            throw new SourceException(
+                    SourceError.SOURCE_TIMEOUT,
+                    "The change cursor is closed, so that the next one excludes new collections that no rule reads.");
         }
         member.checkServer();
         return reader.readBatch(targetBytes);
@@ -122,17 +151,21 @@ final class MongoChangeCursor implements ChangeCursor {
             if (event != null) {
                 events.add(event);
             }
+            if (event instanceof Discontinuity discontinuity && discontinuity.endsCursor()) {
+                failure = new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, discontinuity.reason());
+                break;
+            }
+        }
+        List<ChangeEvent> resolved = renames == null ? events : renames.resolveEvents(events);
+        for (ChangeEvent event : resolved) {
             if (event instanceof SentinelChange sentinel
                     && sentinel.document() != null
                     && RawBson.wrapDocument(sentinel.document()).get(SentinelStore.COUNTER_FIELD)
                             instanceof BsonNumber counter) {
                 recordSentinel(counter.longValue());
-            } else if (event instanceof Discontinuity discontinuity && discontinuity.endsCursor()) {
-                failure = new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, discontinuity.reason());
-                break;
             }
         }
-        return events;
+        return resolved;
     }
 
     private void recordSentinel(long counter) {

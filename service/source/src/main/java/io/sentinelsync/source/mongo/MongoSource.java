@@ -11,6 +11,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
@@ -18,7 +19,6 @@ import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Finding;
-import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Source;
@@ -143,6 +143,12 @@ public final class MongoSource implements Source {
                 catalog.listSupportedEntries(required);
                 catalog.prepareSentinelCollection();
             }
+            RenameDetector renames = dialect == SourceDialect.DOCUMENTDB
+                    ? new RenameDetector(
+                            filter,
+                            new RenameQueries(clients, history.timeout(), server),
+                            history.excludedNames().getAndSet(Set.of()))
+                    : null;
             RawEventReader reader = new ChangeBatchReader(clients, session, dialect, history, cursorExecutor);
             if (isShared && dialect == SourceDialect.MONGODB) {
                 List<RawEventReader> parts = new ArrayList<>(List.of(reader));
@@ -158,6 +164,7 @@ public final class MongoSource implements Source {
                     dialect,
                     session.getDatabase(),
                     filter,
+                    renames,
                     history,
                     new MemberMonitor(history.selector(), session),
                     this::scheduleCleanup);
