@@ -4,7 +4,7 @@ Found by an independent model tester.
 
 **Symptom.** After the simulator had frozen connections repeatedly, streams stayed stalled although new connections worked.
 
-**Cause.** Every timeout after the first multiplied the read timeout by four, also that of a command which had run at the same time. A few frozen sockets
+**Cause**, by reading: two attempts to repeat the stall on real processes did not show it. Every timeout after the first multiplied the read timeout by four, also that of a command which had run at the same time. A few frozen sockets
 therefore raised it to 256 s within seconds, and the next frozen command waited that long. A successful listing did not reset it, because listings
 shared their level with the faster reads of the sentinel.
 

@@ -13,6 +13,9 @@ removes it, and logs it for the next leader. A new collection can be the target 
 
 The check cannot run beside the bump, because the leader learns of a request only from that bump's event.
 
+An answer can now be committed after its checkpoint. A client without buckets then had that checkpoint without a write checkpoint, and got no other until
+its data changed. The gateway now repeats the checkpoint (`AdmissionTest.repeatsCheckpointAsWriteCheckpointIfRequestIsCommittedLater`).
+
 **What remains.**
 
 - A reference key that the application inserts again between the bump and the check hides the truncation from that one check.
@@ -23,4 +26,4 @@ The check cannot run beside the bump, because the leader learns of a request onl
 **Tests.** `UnreportedChangeTest`.
 
 **Cost.** On DocumentDB, each confirmation waits for one or two checks, each of four commands and one for each collection. A stream has one command in flight while
-requests arrive. If checks fail, answers stop. ReferenceKeys are a new key of the index, which earlier releases store and ignore. On MongoDB, a new leader's first answer waits for its first poll.
+requests arrive. If checks fail, answers stop. The reference keys are new values in the index, which earlier releases store and ignore. On MongoDB, a new leader's first answer waits for its first poll.

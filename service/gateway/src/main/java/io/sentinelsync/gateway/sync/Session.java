@@ -67,6 +67,9 @@ public final class Session {
      */
     private long firstWriteCheckpointId;
 
+    /** Whether the last announcement had no write checkpoint. A stream can commit the cutover request after its checkpoint. */
+    private boolean lacksWriteCheckpoint;
+
     private long completedCheckpointId;
     private long completedAtNanos;
 
@@ -152,6 +155,7 @@ public final class Session {
     /** Returns whether {@code checkpointId} must be sent even if it changes no bucket. */
     boolean isCheckpointRequired(long checkpointId) {
         return hasIncompleteCheckpoint
+                || (lacksWriteCheckpoint && isWriteCheckpoint(checkpointId))
                 || (requiredCheckpointId > completedCheckpointId && checkpointId > completedCheckpointId);
     }
 
@@ -202,6 +206,7 @@ public final class Session {
                 minimumCheckpointId);
         minimumCheckpointId = checkpointId;
         hasIncompleteCheckpoint = true;
+        lacksWriteCheckpoint = !isWriteCheckpoint(checkpointId);
     }
 
     void sendLines(List<SyncLine> lines, boolean isBulk) {

@@ -76,6 +76,15 @@ public final class ModelStream {
         return log.get(log.size() - 1).head();
     }
 
+    /** Commits all source events, and then their requests in an entry of their own, as a stream on DocumentDB can. */
+    public void consumeEventsBeforeRequests(Runnable afterEvents) {
+        consumeEvents(Integer.MAX_VALUE);
+        FeedEntry entry = log.remove(log.size() - 1);
+        log.add(new FeedEntry(entry.head(), entry.operations(), List.of()));
+        afterEvents.run();
+        appendEntry(getHead().checkpointId(), getHead().state(), List.of(), entry.requests());
+    }
+
     /** Commits the next source events as one entry. */
     public void consumeEvents(int maxCount) {
         List<ModelSource.Event> events = source.readEvents(consumedEventCount, maxCount);

@@ -139,6 +139,19 @@ class AdmissionTest {
     }
 
     @Test
+    void repeatsCheckpointAsWriteCheckpointIfRequestIsCommittedLater() {
+        connectClient();
+        simulation.source.writeDocument("jobs", "2", "ana", "makes the gateway send the checkpoint");
+        long expectedId = cluster.bumpSentinel();
+
+        firstStream.consumeEventsBeforeRequests(simulation::deliverMessages);
+        assertThat(ana.client.getRows()).containsKey("jobs/2");
+        simulation.deliverMessages();
+
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
+    }
+
+    @Test
     void sendsFirstWriteCheckpointEvenIfNoBucketChanges() {
         connectClient();
 
