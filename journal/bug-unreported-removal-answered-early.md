@@ -25,5 +25,5 @@ its data changed. The gateway now repeats the checkpoint (`AdmissionTest.repeats
 
 **Tests.** `UnreportedChangeTest`.
 
-**Cost.** On DocumentDB, each confirmation waits for one or two checks, each of four commands and one for each collection. A stream has one command in flight while
-requests arrive. If checks fail, answers stop. The reference keys are new values in the index, which earlier releases store and ignore. On MongoDB, a new leader's first answer waits for its first poll.
+**Cost.** On DocumentDB, each confirmation waits for one or two checks, each of up to five commands in a row and one concurrent query for each collection.
+While requests arrive, a stream runs checks continuously. If checks fail, answers stop. The reference keys are new values in the index, which earlier releases store and ignore. On MongoDB, a new leader's first answer waits for its first poll.

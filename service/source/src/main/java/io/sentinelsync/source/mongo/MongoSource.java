@@ -3,8 +3,11 @@ package io.sentinelsync.source.mongo;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
@@ -33,10 +36,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.bson.BsonDocument;
@@ -44,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Source} on Azure DocumentDB or a MongoDB replica set. */
 public final class MongoSource implements Source {
+    private static final int MAX_KEY_QUERY_COUNT = 8;
+
     private final SourceClients clients;
     private final SentinelCollection sentinel;
     private final Map<StreamId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
@@ -54,6 +61,10 @@ public final class MongoSource implements Source {
     private final TimeoutLevel sentinelTimeout;
     private final ExecutorService cursorExecutor =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("source-cursor-%d"));
+
+    /** Runs the key queries of all catalog checks, which a confirmation waits for. Its size limits their load on the source. */
+    private final ExecutorService keyExecutor =
+            Executors.newFixedThreadPool(MAX_KEY_QUERY_COUNT, DaemonThreads.createFactory("source-key-%d"));
 
     /**
      * The filters whose query timed out recently. Without an index for the filter, one query examines every document up to
@@ -183,27 +194,52 @@ public final class MongoSource implements Source {
 
     @Override
     public CollectionListing listCollections(CollectionFilter filter) {
-        return runOnlyQuery(catalogTimeout, session -> readListing(session, filter));
+        return runOnlyQuery(
+                catalogTimeout, session -> readListing(session, SentinelCollection.readSentinel(session), filter));
     }
 
     @Override
     public CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys) {
         return runOnlyQuery(checkTimeout, session -> {
-            CollectionListing listing = readListing(session, filter);
-            Set<String> collectionsWithoutKey = new TreeSet<>();
-            keys.forEach((collection, key) -> {
-                var scanner =
-                        new CollectionScanner(session, createCatalog(session), collection, checkTimeout.getTimeout());
-                if (!scanner.findMissingKeys(List.of(key)).isEmpty()) {
-                    collectionsWithoutKey.add(collection);
-                }
-            });
-            return new CatalogCheck(listing, collectionsWithoutKey);
+            Bytes sentinelDocument = SentinelCollection.readSentinel(session);
+            ServerAddress server = requireNonNull(session.getServer());
+            Map<String, Future<Boolean>> queries = new TreeMap<>();
+            try {
+                keys.forEach((collection, key) ->
+                        queries.put(collection, keyExecutor.submit(() -> isKeyMissing(server, collection, key))));
+                CollectionListing listing = readListing(session, sentinelDocument, filter);
+                return new CatalogCheck(
+                        listing,
+                        Set.copyOf(Maps.filterValues(queries, MongoSource::awaitQuery)
+                                .keySet()));
+            } catch (RejectedExecutionException e) {
+                throw DriverErrors.createClosedError(e);
+            } finally {
+                queries.values().forEach(query -> query.cancel(false));
+            }
         });
     }
 
-    private CollectionListing readListing(PinnedSession session, CollectionFilter filter) {
-        Bytes sentinelDocument = SentinelCollection.readSentinel(session);
+    private boolean isKeyMissing(ServerAddress server, String collection, DocumentKey key) {
+        try (PinnedSession session = clients.openBoundSession(server, checkTimeout)) {
+            return !new CollectionScanner(session, createCatalog(session), collection, checkTimeout.getTimeout())
+                    .findMissingKeys(List.of(key))
+                    .isEmpty();
+        }
+    }
+
+    private static boolean awaitQuery(Future<Boolean> query) {
+        try {
+            return requireNonNull(Uninterruptibles.getUninterruptibly(query));
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** {@code sentinelDocument} is what {@code session} has just read. */
+    private CollectionListing readListing(
+            PinnedSession session, @Nullable Bytes sentinelDocument, CollectionFilter filter) {
         // Streams poll this, so it also notices a source that gains a shard while their cursors stay open.
         var catalog = new Catalog(session, clients.detectDialect(session));
         List<Catalog.Entry> entries = catalog.listSupportedEntries(filter);
@@ -319,6 +355,7 @@ public final class MongoSource implements Source {
     @Override
     public void close() {
         cursorExecutor.shutdown();
+        keyExecutor.shutdown();
         clients.close();
     }
 
