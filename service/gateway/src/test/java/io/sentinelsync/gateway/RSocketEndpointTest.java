@@ -91,7 +91,7 @@ class RSocketEndpointTest {
         var line = new BinaryWriter();
         RSocketFrame fragment;
         do {
-            fragment = frames.take();
+            fragment = takeStreamFrame();
             assertThat(fragment.body().length())
                     .as("what a link of 10 kbit/s carries within an SDK's timeout of 30 s")
                     .isLessThan(37_500);
@@ -103,6 +103,32 @@ class RSocketEndpointTest {
         client.receiveLine(HttpSyncStream.decodeBson(line.toArray()));
         assertThat(receiveLine()).isTrue();
         assertThat(client.getRows().get("jobs/1")).hasSameSizeAs(content);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void interleavesKeepalivesWithData(int lineCount) throws Exception {
+        sendSetup("application/json", GatewayFixture.createAuthorization("ana"));
+        sendStreamRequest("application/json", 1000);
+        receiveLine();
+        assertThat(receiveLine()).isTrue();
+
+        int rowBytes = 400_000 / lineCount;
+        int bytesSinceKeepalive = 0;
+        for (int index = 0; index < lineCount; index++) {
+            gateway.publishDocument("jobs", "id" + index, "ana", "x".repeat(rowBytes));
+            for (int receivedBytes = 0; receivedBytes < rowBytes; ) {
+                RSocketFrame frame = frames.take();
+                if (frame.type() == RSocketFrame.KEEPALIVE) {
+                    assertThat(frame).isEqualTo(new RSocketFrame(0, frame.type(), 0, Bytes.wrap(new byte[8])));
+                    bytesSinceKeepalive = 0;
+                } else {
+                    receivedBytes += frame.body().length();
+                    bytesSinceKeepalive += frame.body().length();
+                    assertThat(bytesSinceKeepalive).isLessThanOrEqualTo(RSocketFrame.MAX_BODY_BYTES);
+                }
+            }
+        }
     }
 
     @Test
@@ -145,7 +171,16 @@ class RSocketEndpointTest {
     }
 
     private boolean receiveLine() throws InterruptedException {
-        return client.receiveLine(HttpSyncStream.decodeBson(frames.take().body().toArray()));
+        return client.receiveLine(
+                HttpSyncStream.decodeBson(takeStreamFrame().body().toArray()));
+    }
+
+    private RSocketFrame takeStreamFrame() throws InterruptedException {
+        RSocketFrame frame;
+        do {
+            frame = frames.take();
+        } while (frame.type() == RSocketFrame.KEEPALIVE);
+        return frame;
     }
 
     private void sendSetup(String mediaType, String authorization) {

@@ -21,9 +21,14 @@ import java.util.Queue;
 final class RSocketStreamConnection extends StreamConnection {
     private record PendingWrite(Iterator<Bytes> lines, ChannelPromise promise) {}
 
+    /** Requests no reply. Its body is the last received position, which is 0 without resumption. */
+    private static final RSocketFrame KEEPALIVE_FRAME =
+            new RSocketFrame(0, RSocketFrame.KEEPALIVE, 0, Bytes.wrap(new byte[Long.BYTES]));
+
     private final int streamId;
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>(2);
     private long credit;
+    private int bytesSinceKeepalive;
 
     RSocketStreamConnection(Channel channel, TransportContext context, AuthenticatedUser user, int streamId) {
         super(channel, context, user);
@@ -78,18 +83,33 @@ final class RSocketStreamConnection extends StreamConnection {
             PendingWrite write = pendingWrites.element();
             Bytes line = write.lines().next();
             while (line.length() > RSocketFrame.MAX_BODY_BYTES) {
-                Futures.ignoreResult(channel.write(createPayload(
+                writeFragment(
                         RSocketFrame.FLAG_NEXT | RSocketFrame.FLAG_FOLLOWS,
-                        line.slice(0, RSocketFrame.MAX_BODY_BYTES))));
+                        line.slice(0, RSocketFrame.MAX_BODY_BYTES),
+                        channel.newPromise());
                 line = line.slice(RSocketFrame.MAX_BODY_BYTES, line.length() - RSocketFrame.MAX_BODY_BYTES);
             }
-            Futures.ignoreResult(channel.write(
-                    createPayload(RSocketFrame.FLAG_NEXT, line),
+            writeFragment(
+                    RSocketFrame.FLAG_NEXT,
+                    line,
                     write.lines().hasNext()
                             ? channel.newPromise()
-                            : pendingWrites.remove().promise()));
+                            : pendingWrites.remove().promise());
         }
         channel.flush();
+    }
+
+    /**
+     * An SDK closes a connection on which no KEEPALIVE frame arrives for 90 s, even while data arrives. Replies to its own
+     * frames queue behind all data in the buffers of the channel, the kernel and any proxy, so the data includes them.
+     */
+    private void writeFragment(int flags, Bytes data, ChannelPromise promise) {
+        if (bytesSinceKeepalive + data.length() > RSocketFrame.MAX_BODY_BYTES) {
+            bytesSinceKeepalive = 0;
+            Futures.ignoreResult(channel.write(RSocketHandler.createMessage(channel, KEEPALIVE_FRAME)));
+        }
+        bytesSinceKeepalive += data.length();
+        Futures.ignoreResult(channel.write(createPayload(flags, data), promise));
     }
 
     private WebSocketFrame createPayload(int flags, Bytes data) {
