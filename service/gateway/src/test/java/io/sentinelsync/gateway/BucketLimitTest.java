@@ -3,11 +3,39 @@ package io.sentinelsync.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpResponse;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BucketLimitTest {
+    /** Has a hundredth of both the bucket limit and the default request limit. The names differ only at their ends. */
+    @ParameterizedTest
+    @CsvSource({"x,1000", "x,200", "\\,150", "\u4e16,150"})
+    void acceptsReconnectOfClientWithLongBucketNames(String character, int length) throws Exception {
+        int maxRequestBytes = GatewayLimits.createDefault().maxRequestBytes() / 100;
+        try (var gateway = new GatewayFixture(Map.of("maxRequestBytes", maxRequestBytes), null)) {
+            for (int index = 0; index < 100; index++) {
+                String crew = character.repeat(length) + index;
+                gateway.cluster.getSource().writeDocument("memberships", "m" + index, "ana", crew);
+                gateway.cluster.getSource().writeDocument("shifts", "s" + index, crew, "early");
+            }
+            gateway.cluster.publishCheckpoint();
+            HttpSyncStream first = gateway.openStream("ana", "{}");
+            assertThat(first.readCheckpoint()).hasSize(100);
+
+            HttpSyncStream second = gateway.openStream("ana", first.client.createRequest());
+
+            assertThat(first.client.receiveLine(second.readRawLine())).isFalse();
+            assertThat(first.client.receiveLine(second.readRawLine()))
+                    .as("completion without a repeated download")
+                    .isTrue();
+            assertThat(first.client.getRows()).hasSize(100);
+        }
+    }
+
     @Test
     void reportsTooManyBucketsFromLookupToClientAndOperator() throws Exception {
         try (var gateway = new GatewayFixture()) {

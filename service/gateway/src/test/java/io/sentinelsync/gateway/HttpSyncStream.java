@@ -52,6 +52,16 @@ final class HttpSyncStream {
     /** Returns null at the end of the response. */
     @Nullable
     JsonNode readLine() throws IOException {
+        JsonNode line = readRawLine();
+        if (line != null) {
+            client.receiveLine(line);
+        }
+        return line;
+    }
+
+    /** Like {@link #readLine}, but does not apply the line to {@link #client}. */
+    @Nullable
+    JsonNode readRawLine() throws IOException {
         byte[] prefix = input.readNBytes(Integer.BYTES);
         if (prefix.length == 0) {
             return null;
@@ -68,7 +78,6 @@ final class HttpSyncStream {
             }
             line = Json.MAPPER.readTree(bytes.toByteArray());
         }
-        client.receiveLine(line);
         return line;
     }
 

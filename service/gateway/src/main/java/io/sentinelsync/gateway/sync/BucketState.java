@@ -1,7 +1,10 @@
 package io.sentinelsync.gateway.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.storage.BucketSummary;
@@ -37,6 +40,15 @@ final class BucketState {
 
     private static final int MIN_WIDELY_SHARED_SUBSCRIBERS = 32;
 
+    /**
+     * The limit of a name in a JSON string, without its stream ID. A client lists all its buckets when it connects, and
+     * 10,000 of them must fit into the default request limit of 4 MiB.
+     */
+    private static final int MAX_CLIENT_NAME_BYTES = 256;
+
+    private static final int RETAINED_CODE_POINTS = 40;
+    private static final CharMatcher ESCAPED_CHARACTERS = CharMatcher.anyOf("\"\\");
+
     private static final Pattern CLIENT_NAME_PREFIX = Pattern.compile("([0-9a-f]{12})#");
 
     private final StreamView view;
@@ -66,7 +78,17 @@ final class BucketState {
     BucketState(StreamView view, String name) {
         this.view = view;
         this.name = name;
-        this.clientName = Buckets.isLookup(name) ? name : view.getStreamId() + "#" + name;
+        this.clientName = Buckets.isLookup(name) ? name : view.getStreamId() + "#" + shortenName(name);
+    }
+
+    /** Replaces the end of a long name by the hash of all of it. No other name can equal the result, because all end with ']'. */
+    private static String shortenName(String name) {
+        if (name.getBytes(UTF_8).length + ESCAPED_CHARACTERS.countIn(name) <= MAX_CLIENT_NAME_BYTES) {
+            return name;
+        }
+        return name.substring(0, name.offsetByCodePoints(0, RETAINED_CODE_POINTS))
+                + "..."
+                + Hashing.sha256().hashUnencodedChars(name);
     }
 
     /** Returns the generated stream ID with which {@code clientName} starts. Another service's bucket names have none. */
