@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,7 @@ class LargeRowTest {
         int maxBufferedBytes = 4 * ROW_BYTES;
         try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", maxBufferedBytes), null)) {
             for (int index = 0; index < 8; index++) {
-                openSocket(gateway);
+                openSocket(gateway, "ana");
             }
             await().until(() -> listStates(gateway).stream().allMatch("current"::equals));
             CompletableFuture<Void> replies = gateway.cluster.holdStorageReplies();
@@ -62,7 +63,7 @@ class LargeRowTest {
     void keepsClientThatReadsOneRowSlowlyWhileTheBudgetIsExhausted() throws Exception {
         try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
             gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
-            Socket socket = openSocket(gateway);
+            Socket socket = openSocket(gateway, "ana");
 
             int stepBytes = ROW_BYTES / 96;
             for (int readBytes = 0; readBytes < ROW_BYTES; readBytes += stepBytes) {
@@ -72,7 +73,34 @@ class LargeRowTest {
         }
     }
 
-    private Socket openSocket(GatewayFixture gateway) throws Exception {
+    @Test
+    void freesTheLargeShareOnlyFromClientsThatHoldItAndHaveNoBufferedData() throws Exception {
+        try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 3 * ROW_BYTES), null)) {
+            gateway.cluster.setMaxPageOperations(1);
+            for (int index = 0; index < 120; index++) {
+                gateway.publishDocument("jobs", "small" + index, "ben", "x".repeat(ROW_BYTES / 120));
+            }
+            gateway.publishDocument("jobs", "large", "ana", "x".repeat(ROW_BYTES));
+            Socket smallRowSocket = openSocket(gateway, "ben");
+            // A proxy accepts megabytes at once, and then nothing until its client has read them.
+            Socket proxySocket = openSocket(gateway, "ana");
+            int burstBytes = 2 << 20;
+            proxySocket.getInputStream().skipNBytes(burstBytes);
+            openSocket(gateway, "ana");
+            await().atMost(GatewayFixture.TIMEOUT)
+                    .until(() -> gateway.service.getStatistics().bufferedBytes() > 2L * ROW_BYTES);
+
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> gateway.service.getStatistics().bufferedBytes() < 2L * ROW_BYTES);
+
+            assertThat(proxySocket.getInputStream().readNBytes(ROW_BYTES - burstBytes).length)
+                    .isEqualTo(ROW_BYTES - burstBytes);
+            assertThat(smallRowSocket.getInputStream().readNBytes(ROW_BYTES).length)
+                    .isEqualTo(ROW_BYTES);
+        }
+    }
+
+    private Socket openSocket(GatewayFixture gateway, String userId) throws Exception {
         var socket = new Socket();
         sockets.add(socket);
         socket.setReceiveBufferSize(64 << 10);
@@ -80,7 +108,7 @@ class LargeRowTest {
                 InetAddress.getLoopbackAddress(), gateway.service.getAddress().port()));
         socket.getOutputStream()
                 .write("POST /sync/stream HTTP/1.0\r\nAuthorization: %s\r\n\r\n"
-                        .formatted(GatewayFixture.createAuthorization("ana"))
+                        .formatted(GatewayFixture.createAuthorization(userId))
                         .getBytes(UTF_8));
         assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 200");
         return socket;

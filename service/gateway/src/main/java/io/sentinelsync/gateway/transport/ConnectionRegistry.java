@@ -28,7 +28,7 @@ public final class ConnectionRegistry {
 
     private static final long MAX_STALL_NANOS = SECONDS.toNanos(2);
 
-    /** Applies while only large rows wait. A proxy takes a slow client's data in bursts that are seconds apart. */
+    /** Applies while only large rows wait, in addition to the time that {@link PeerBufferEstimator} allows. */
     private static final long MAX_LARGE_STALL_NANOS = SECONDS.toNanos(15);
 
     private final Set<StreamConnection> streams = ConcurrentHashMap.newKeySet();
@@ -118,15 +118,23 @@ public final class ConnectionRegistry {
 
     /** Disconnects clients that have stopped reading, if others need their buffers. They resume from their positions. */
     public void closeStalledStreams(SendBudget budget) {
-        if (!budget.isExhausted() && !budget.isLargeShareExhausted()) {
+        boolean isExhausted = budget.isExhausted();
+        if (!isExhausted && !budget.isLargeShareExhausted()) {
             return;
         }
-        long timeoutNanos = budget.isExhausted() ? MAX_STALL_NANOS : MAX_LARGE_STALL_NANOS;
+        long timeoutNanos = isExhausted ? MAX_STALL_NANOS : MAX_LARGE_STALL_NANOS;
         ServiceException failure = GatewayError.LIMIT_EXCEEDED.createException(
                 "The node has reached maxBufferedBytes and this client is not reading.");
-        streams.stream()
-                .filter(stream -> stream.getStalledNanos() > timeoutNanos)
-                .forEach(stream -> stream.failIfNotReading(timeoutNanos, failure));
+        for (StreamConnection stream : streams) {
+            if (stream.getStalledNanos() <= timeoutNanos) {
+                continue;
+            }
+            if (isExhausted) {
+                stream.failIfNotReading(timeoutNanos, failure);
+            } else {
+                stream.failIfNotReadingLargeLines(timeoutNanos, failure);
+            }
+        }
     }
 
     public static ServiceException createEvictionError() {

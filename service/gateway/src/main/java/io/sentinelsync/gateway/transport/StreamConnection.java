@@ -20,7 +20,7 @@ import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.gateway.sync.SendBudget;
 import io.sentinelsync.gateway.sync.Session;
 import io.sentinelsync.gateway.sync.SessionOutput;
-import io.sentinelsync.rpc.Transports;
+import io.sentinelsync.rpc.TcpSendState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +84,10 @@ abstract class StreamConnection implements SessionOutput {
     private volatile String ruleSet = "";
     private @Nullable Future<?> startTimer;
 
+    private @Nullable PeerBufferEstimator peerBuffer;
+
     private int pendingWriteCount;
+    private int pendingLargeBytes;
     private boolean isStarted;
     private boolean isEncoding;
     private boolean isExpired;
@@ -222,7 +225,27 @@ abstract class StreamConnection implements SessionOutput {
             // One write can take minutes, and only the kernel sees each step of its progress.
             if (pendingWriteCount > 0
                     && channel.isActive()
-                    && Transports.measureSendIdleNanos(channel) > timeoutNanos) {
+                    && TcpSendState.readState(channel).idleNanos() > timeoutNanos) {
+                failResponse(failure);
+            }
+        });
+    }
+
+    /**
+     * Fails the response if a large write is pending, and the client has had {@code timeoutNanos} more than it needs to
+     * read the acknowledged data. Unlike a page of small rows, such a write restarts after a disconnect. Thread-safe.
+     */
+    final void failIfNotReadingLargeLines(long timeoutNanos, ServiceException failure) {
+        channel.eventLoop().execute(() -> {
+            if (pendingLargeBytes == 0 || !channel.isActive()) {
+                return;
+            }
+            if (peerBuffer == null) {
+                peerBuffer = new PeerBufferEstimator();
+            }
+            TcpSendState state = TcpSendState.readState(channel);
+            if (state.idleNanos() > timeoutNanos
+                    && peerBuffer.estimateIdleNanos(state, System.nanoTime()) > timeoutNanos) {
                 failResponse(failure);
             }
         });
@@ -272,6 +295,7 @@ abstract class StreamConnection implements SessionOutput {
         int estimatedSize = batch.estimatedSize;
         int largeSize = batch.largeSize;
         pendingWriteCount++;
+        pendingLargeBytes += largeSize;
         try {
             ensureStarted();
             List<Bytes> parts = encoder.get();
@@ -301,6 +325,7 @@ abstract class StreamConnection implements SessionOutput {
 
     private void releaseBytes(int byteCount, int largeSize) {
         pendingWriteCount--;
+        pendingLargeBytes -= largeSize;
         if (largeSize > 0) {
             context.sendBudget().addLargeBytes(-largeSize);
         }
