@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DocumentEvaluatorTest {
     private static final Bytes LARGE_ROW = Bytes.wrap(new byte[15 << 20]);
@@ -36,6 +37,25 @@ class DocumentEvaluatorTest {
 
         assertThat(IndexRecords.isRejection(evaluateRows(1, rows).indexRecord()))
                 .isTrue();
+    }
+
+    @Test
+    void acceptsSmallRowInTwentyThousandBuckets() {
+        assertThat(evaluateRows(1, createRows(20_000, Bytes.fromUtf8("{}")))
+                        .rows()
+                        .size())
+                .isEqualTo(20_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The weight of the buckets exceeds the limit of a log entry",
+            withExceptions = AssertionError.class)
+    void acceptsSmallRowInOneBucketForEachAllowedArrayElement() {
+        assertThat(evaluateRows(1, createRows(100_000, Bytes.fromUtf8("{}")))
+                        .rows()
+                        .size())
+                .isEqualTo(100_000);
     }
 
     @Test
