@@ -29,7 +29,6 @@ import io.sentinelsync.core.ServiceException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Selects Netty's transport: epoll on Linux, NIO elsewhere. */
@@ -108,12 +107,5 @@ public final class Transports {
                 initializer.accept(channel);
             }
         };
-    }
-
-    /** Returns the time since the kernel last sent data on the open {@code channel}, or the maximum if the transport cannot tell. */
-    public static long measureSendIdleNanos(Channel channel) {
-        return channel instanceof EpollSocketChannel socket
-                ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataSent())
-                : Long.MAX_VALUE;
     }
 }
