@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No stream re-snapshots while the source, or a spool that will return, holds its position. */
 @ParameterizedClass(name = "seed={0}")
@@ -133,6 +134,18 @@ class IngestLivenessTest extends ScenarioTestBase {
         long firstCounter = simulation.metadata.getLatestEpoch().firstCounter();
         assertThat(spools).allMatch(spool -> spool.getStatus().lastCounter() > firstCounter);
         simulation.awaitConvergence();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cursor at a future token is as silent as a slow one; see journal/bug-token-of-earlier-epoch.md",
+            withExceptions = AssertionError.class)
+    void resnapshotsAfterRebuildThatKeepsSentinel() {
+        source.moveToShorterLog();
+
+        loop.runFor(Duration.ofMinutes(1));
+
+        assertThat(stream.getProgress().resnapshotCount()).isOne();
     }
 
     @Test

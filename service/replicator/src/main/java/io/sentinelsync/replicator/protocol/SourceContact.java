@@ -55,7 +55,8 @@ final class SourceContact {
                 : Reason.of(ReplicatorError.BARRIER_TIMEOUT, """
                         No sentinel event has come through the change stream for waitSeconds=%d, so clients stay at the \
                         last checkpoint. Remedy: check that the source accepts writes and delivers change events. \
-                        A source that is skipping a backlog of writes to other collections needs no action.\
+                        A source that is skipping a backlog of writes to other collections needs no action. If the source was \
+                        rebuilt, run `cluster take-over`, which discards its old tokens and re-snapshots.\
                         """.formatted(
                                 NANOSECONDS.toSeconds(getSilenceNanos(nowNanos))));
     }
