@@ -15,4 +15,6 @@ commands, the held version, and the rule set to which a possible cause applies.
 **Tests.** `StreamConditionsTest`, `IngestScenarioTest.excludesCatchUpAfterRestartFromWriteRate` and
 `DeploymentSequenceTest.advisesAbortOnlyForTheHoldWhileRolledBackVersionIsKept`.
 
+`IngestIT.resumesBeyondRetentionAfterLeaderChangedDuringPause` shows that the warning was false.
+
 **Cost.** A spool reports no write rate for its first three seconds.

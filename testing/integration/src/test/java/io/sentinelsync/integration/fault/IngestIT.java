@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,23 @@ class IngestIT extends FaultClusterFixture {
         checkAnswer(answer.join());
         assertThat(countResnapshots()).isZero();
         assertThat(simulator.getCounters().tokenErrorCountsByStream()).isEqualTo(tokenErrorCounts);
+    }
+
+    @Test
+    void resumesBeyondRetentionAfterLeaderChangedDuringPause() {
+        Predicate<JsonNode> isPaused =
+                stream -> stream.path("reasonCode").asText().equals("STREAM_PAUSED");
+        runStreamCommand("pause");
+        var leader = new NodeId(waitForStream(isPaused).required("leader").asText());
+        cluster.killNode(leader);
+        startNodes(List.of(leader));
+        waitForStream(isPaused);
+        writeBeyondRetention();
+
+        runStreamCommand("resume");
+
+        confirmEdit();
+        assertThat(countResnapshots()).isZero();
     }
 
     @Test
