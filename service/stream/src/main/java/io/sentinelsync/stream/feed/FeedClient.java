@@ -104,7 +104,6 @@ public final class FeedClient implements Feeds, AutoCloseable {
                 rpc,
                 featureLevel,
                 locator,
-                getHeadReader(streamId),
                 getSeenIndex(streamId),
                 listener);
     }

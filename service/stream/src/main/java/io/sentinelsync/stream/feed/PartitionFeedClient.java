@@ -16,6 +16,7 @@ import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.feed.FeedProtocol.PartitionBatch;
 import io.sentinelsync.stream.feed.FeedProtocol.PartitionRead;
+import io.sentinelsync.stream.feed.MemberLocator.LocatedMember;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class PartitionFeedClient implements PartitionFeed {
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration HEAD_READ_TIMEOUT = scaleMillis(5000);
+    private static final Duration SOLE_RESPONSE_TIMEOUT = scaleMillis(5000);
     private static final Backoff READ_BACKOFF = Backoff.createExponential(scaleMillis(700), 2, scaleMillis(11_200));
 
     private static final Duration SELECTION_INTERVAL = Duration.ofMillis(500);
@@ -48,7 +51,6 @@ final class PartitionFeedClient implements PartitionFeed {
     private final Supplier<FeatureLevel> featureLevel;
 
     private final MemberLocator locator;
-    private final HeadReader headReader;
     private final AtomicLong seenIndex;
     private final PartitionListener listener;
     private final EventLoop eventLoop;
@@ -56,10 +58,12 @@ final class PartitionFeedClient implements PartitionFeed {
     private final PartitionMemberSelector selector;
     private final PartitionFeedPacer pacer = new PartitionFeedPacer(System.nanoTime());
     private final Set<Address> purgedMembers = new HashSet<>();
+    private final Set<Address> divergedMembers = new HashSet<>();
     private CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> headCheck = CompletableFuture.allOf();
     private LogPosition position;
     private long firstPurgeNanos;
+    private long soleResponseSinceNanos = System.nanoTime();
     private CompletableFuture<Optional<Address>> selection = new CompletableFuture<>();
     private @Nullable PacedRead pacedRead;
 
@@ -75,7 +79,6 @@ final class PartitionFeedClient implements PartitionFeed {
             Rpc rpc,
             Supplier<FeatureLevel> featureLevel,
             MemberLocator locator,
-            HeadReader headReader,
             AtomicLong seenIndex,
             PartitionListener listener) {
         this.streamId = start.streamId();
@@ -84,7 +87,6 @@ final class PartitionFeedClient implements PartitionFeed {
         this.rpc = rpc;
         this.featureLevel = featureLevel;
         this.locator = locator;
-        this.headReader = headReader;
         this.seenIndex = seenIndex;
         this.listener = listener;
         this.selector = new PartitionMemberSelector(rpc.getAddress());
@@ -127,21 +129,44 @@ final class PartitionFeedClient implements PartitionFeed {
         selection = locator.probeMembers(streamId, probeTimeout)
                 .thenApplyAsync(
                         responses -> {
-                            if (headCheck.isDone()
-                                    && responses.stream()
-                                            .anyMatch(member -> member.role().isLeader()
-                                                    && member.headIndex() < probedPosition.index())) {
-                                headCheck = failIfBeyondHead(probedPosition);
-                            }
+                            findLeaderBehind(responses, probedPosition)
+                                    .filter(leader -> headCheck.isDone())
+                                    .ifPresent(
+                                            leader -> headCheck = failIfBeyondHead(leader.address(), probedPosition));
                             return selector.selectMember(responses);
                         },
                         eventLoop);
     }
 
+    /**
+     * Returns the only leader if it is behind {@code received} and no follower is ahead of it. A founder with a disk from before its
+     * group grew is its own quorum, so a leader without a follower counts only if no other member answers.
+     */
+    private Optional<LocatedMember> findLeaderBehind(List<LocatedMember> responses, LogPosition received) {
+        List<Address> members = locator.getMembers(streamId);
+        long nowNanos = System.nanoTime();
+        boolean awaitsLocalMember = members.contains(rpc.getAddress())
+                && responses.stream().noneMatch(member -> member.address().equals(rpc.getAddress()));
+        if (responses.size() != 1 || awaitsLocalMember) {
+            soleResponseSinceNanos = nowNanos;
+        }
+        List<LocatedMember> active =
+                responses.stream().filter(member -> member.role().knowsLeader()).toList();
+        List<LocatedMember> leaders =
+                active.stream().filter(member -> member.role().isLeader()).toList();
+        boolean isTrusted = active.size() >= Math.min(2, members.size())
+                || nowNanos - soleResponseSinceNanos > SOLE_RESPONSE_TIMEOUT.toNanos();
+        return leaders.stream()
+                .filter(leader -> isTrusted
+                        && leaders.size() == 1
+                        && leader.headIndex() < received.index()
+                        && active.stream().allMatch(member -> member.headIndex() <= leader.headIndex()))
+                .findAny();
+    }
+
     /** A member that lags looks like a log that has lost a suffix. Only a read with a quorum distinguishes them. */
-    private CompletableFuture<?> failIfBeyondHead(LogPosition received) {
-        return headReader
-                .readLatestHead()
+    private CompletableFuture<?> failIfBeyondHead(Address leader, LogPosition received) {
+        return rpc.call(leader, FeedProtocol.READ_LATEST_HEAD, streamId, HEAD_READ_TIMEOUT)
                 .thenAcceptAsync(
                         head -> {
                             if (head.position().index() < received.index()) {
@@ -206,6 +231,7 @@ final class PartitionFeedClient implements PartitionFeed {
             return;
         }
         purgedMembers.clear();
+        divergedMembers.clear();
         position = merged.head().position();
         seenIndex.accumulateAndGet(position.index(), Math::max);
         pacer.recordBatch(position.index(), merged.estimateSharedSize(), System.nanoTime());
@@ -230,8 +256,14 @@ final class PartitionFeedClient implements PartitionFeed {
             recordTimeout();
         }
         if (ServiceException.hasCode(failure, FeedError.FEED_DIVERGED)) {
+            divergedMembers.add(member);
+        }
+        // One member's log can be a fork, as that of a founder with a disk from before its group grew.
+        if (divergedMembers.size() > 1 && ServiceException.hasCode(failure, FeedError.FEED_DIVERGED)) {
             Futures.onCompletion(previousBatch, (unused, batchFailure) -> failFeed(failure));
-        } else if (ServiceException.hasCode(failure, FeedError.FEED_PURGED) || !purgedMembers.isEmpty()) {
+        } else if (ServiceException.hasCode(failure, FeedError.FEED_PURGED)
+                || !divergedMembers.isEmpty()
+                || !purgedMembers.isEmpty()) {
             tryOtherMember(member, failure);
         } else {
             retryLater();
@@ -249,6 +281,7 @@ final class PartitionFeedClient implements PartitionFeed {
         boolean isUnreachable = ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE)
                 || ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT);
         if (ServiceException.hasCode(failure, FeedError.FEED_PURGED)
+                || divergedMembers.contains(member)
                 || position.equals(LogPosition.START)
                 || (isUnreachable && System.nanoTime() - firstPurgeNanos > MEMBER_RESTART_TIMEOUT.toNanos())) {
             purgedMembers.add(member);
@@ -260,7 +293,7 @@ final class PartitionFeedClient implements PartitionFeed {
             Futures.onCompletion(
                     previousBatch,
                     (unused, batchFailure) -> failFeed(new ServiceException(
-                            FeedError.FEED_PURGED,
+                            divergedMembers.isEmpty() ? FeedError.FEED_PURGED : FeedError.FEED_DIVERGED,
                             "No reachable member of streamId=%s has the entries after index=%d."
                                     .formatted(streamId, position.index()))));
         } else if (!isClosed) {

@@ -167,6 +167,34 @@ class FeedTest {
     }
 
     @Test
+    void continuesPartitionFeedWhenOnlyOneMemberHasDiverged() {
+        commitEntry(StreamState.STREAMING, "x");
+        commitEntry(StreamState.STREAMING, "x");
+        // A follower is preferred, so the first read goes to the diverged member.
+        leader = new NodeId("b");
+        members.get(0).isDiverged = true;
+        members.get(0).publisher.handleTick();
+
+        subscribePartitionOf("x", new LogPosition(1, 1));
+
+        waitForEvents("x 2");
+    }
+
+    @Test
+    void continuesPartitionFeedWhenSecondLeaderIsBehind() {
+        commitEntry(StreamState.STREAMING, "x");
+        client.readLatestHead(STREAM).join();
+        members.get(1).ownLeader = new NodeId("b");
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+
+        subscribePartitionOf("x", new LogPosition(2, 2));
+
+        await().during(Duration.ofSeconds(2)).atMost(TIMEOUT).until(events::isEmpty);
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+        waitForEvents("x 3");
+    }
+
+    @Test
     void reportsStorageProgressToEveryMember() {
         var progress = new StorageProgress(5, 7, BitSet.valueOf(new long[] {6}));
         client.reportProgress(STREAM, progress);
@@ -292,6 +320,10 @@ class FeedTest {
         final FeedPublisher publisher;
         final AtomicInteger remainingFailureCount = new AtomicInteger();
         volatile long firstIndex = 1;
+        volatile boolean isDiverged;
+
+        /** Replaces the shared leader in this member's answers, unless it is null. */
+        volatile NodeId ownLeader;
 
         FakeMember(String name) {
             publisher =
@@ -323,13 +355,16 @@ class FeedTest {
 
         @Override
         public Optional<NodeId> getLeader() {
-            return Optional.ofNullable(leader);
+            return Optional.ofNullable(ownLeader != null ? ownLeader : leader);
         }
 
         @Override
         public List<FeedEntry> readEntries(LogPosition after, int maxBytes) {
             if (remainingFailureCount.getAndDecrement() > 0) {
                 throw new ServiceException(FeedError.FEED_UNAVAILABLE, "The log is not open.");
+            }
+            if (isDiverged) {
+                throw new ServiceException(FeedError.FEED_DIVERGED, "The log has another entry at " + after);
             }
             if (after.index() + 1 < firstIndex) {
                 throw new ServiceException(FeedError.FEED_PURGED, "firstIndex=" + firstIndex);
