@@ -2,12 +2,11 @@ package io.sentinelsync.control.migration;
 
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
 import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.rules.plan.Plan.BucketSource;
 import io.sentinelsync.rules.plan.RowQuery;
 import io.sentinelsync.rules.runtime.CompiledRules;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,33 +63,43 @@ final class RowLosses {
                 : tableLosses;
     }
 
-    /**
-     * Finds a changed lookup whose loss another lookup of its collection hides. Lookups have no names, so those that only
-     * {@code serving} has are paired, by size, with the new ones that read the same collection or have no rows.
-     */
+    /** Finds a changed lookup whose loss another lookup of its collection hides. */
     private static List<String> describeLookupLosses(Version serving, Version candidate) {
         List<BucketSource> added = candidate.listLookupsMissingIn(serving);
-        List<String> losses = new ArrayList<>();
-        Multimaps.index(
+        return Multimaps.index(
                         serving.listLookupsMissingIn(candidate),
                         lookup -> lookup.query().collections())
                 .asMap()
-                .forEach((collections, removed) -> Streams.forEachPair(
-                        removed.stream(),
+                .entrySet()
+                .stream()
+                .flatMap(removed -> describeLookupLoss(
+                        removed.getKey().name(),
+                        removed.getValue().stream().map(serving::getRowCount).toList(),
                         added.stream()
-                                .filter(lookup -> lookup.query().collections().equals(collections)
-                                        || candidate.getRowCount(lookup) == 0),
-                        (before, after) -> {
-                            if (2 * candidate.getRowCount(after) < serving.getRowCount(before)) {
-                                losses.add("The rows of a lookup of %s would fall from %d to %d, in line %d."
-                                        .formatted(
-                                                collections.name(),
-                                                serving.getRowCount(before),
-                                                candidate.getRowCount(after),
-                                                after.line()));
-                            }
-                        }));
-        return losses;
+                                .filter(lookup -> lookup.query().collections().equals(removed.getKey())
+                                        || candidate.getRowCount(lookup) == 0)
+                                .map(candidate::getRowCount)
+                                .toList())
+                        .stream())
+                .toList();
+    }
+
+    /**
+     * Lookups have no names, so it reports a further empty lookup, or a loss that remains if the largest new lookups replace
+     * the smallest removed ones. Both lists of counts are in rising order.
+     */
+    private static Optional<String> describeLookupLoss(String collection, List<Long> removed, List<Long> added) {
+        List<Long> before = removed.stream().filter(count -> count > 0).toList();
+        boolean addsEmptyLookup = Collections.frequency(added, 0L) > Collections.frequency(removed, 0L);
+        int pairCount = Math.min(before.size(), added.size());
+        for (int index = 0; index < pairCount; index++) {
+            long count = added.get(addsEmptyLookup ? index : added.size() - pairCount + index);
+            if (2 * count < before.get(index)) {
+                return Optional.of("The rows of a lookup of %s would fall from %d to %d."
+                        .formatted(collection, before.get(index), count));
+            }
+        }
+        return Optional.empty();
     }
 
     private static Optional<String> describeLoss(OutputTable table, Version serving, Version candidate) {

@@ -10,6 +10,7 @@ import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,39 +41,46 @@ class RowLossesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            crews WHERE supervisr | 1
-            crws WHERE supervisor | 1
-            crews WHERE deputy    | 0
+            crews WHERE supervisor                     | crews WHERE supervisr                    | 1
+            crews WHERE supervisor                     | crws WHERE supervisor                    | 1
+            crews WHERE supervisor                     | crews WHERE deputy                       | 0
+            crews WHERE supervisor, crews WHERE absent | crews WHERE supervisr                    | 1
+            crews WHERE supervisor                     | crews WHERE supervisr, crews WHERE deputy | 1
+            crews WHERE supervisor                     | crews WHERE deputy, crews WHERE auditor  | 0
             """)
-    void reportsEmptiedLookupBesideAnotherOfItsCollection(String lookup, int reasonCount) {
-        assertThat(RowLosses.describeLosses(evaluateLookups("crews WHERE supervisor"), evaluateLookups(lookup)))
+    void reportsEmptiedLookupBesideAnotherOfItsCollection(String before, String after, int reasonCount) {
+        assertThat(RowLosses.describeLosses(evaluateLookups(before), evaluateLookups(after)))
                 .hasSize(reasonCount);
     }
 
     @Test
     void comparesNoSingleLookupsIfAnEarlierReleaseHasCounted() {
         var candidate = new RowLosses.Version(
-                evaluateLookups("crews WHERE deputy").rules(), Map.of(new OutputTable("crews", true), 1L));
+                evaluateLookups("crews WHERE deputy").rules(), Map.of(new OutputTable("crews", true), 10L));
 
         assertThat(RowLosses.describeLosses(evaluateLookups("crews WHERE supervisor"), candidate))
                 .isEmpty();
     }
 
-    private static RowLosses.Version evaluateLookups(String lookup) {
-        CompiledRules rules = RulesCompiler.compileRules("""
-                config: {edition: 3}
-                streams:
-                  s:
-                    queries:
-                      - SELECT _id AS id FROM jobs WHERE crew IN (SELECT _id FROM %s = auth.user_id())
-                      - SELECT _id AS id FROM jobs WHERE crew IN (SELECT _id FROM crews WHERE technician = auth.user_id())
-                """.formatted(lookup), "rules.yaml", "app");
-        var bson = RawBsonDocument.parse("{_id: 1, technician: 'ann', supervisor: 'sue', deputy: 'bob'}")
-                .getByteBuffer();
+    /** Every one of ten crews has a technician, a supervisor and a deputy, and one has an auditor. */
+    private static RowLosses.Version evaluateLookups(String lookups) {
+        String queries = Splitter.on(", ")
+                .splitToStream(lookups + ", crews WHERE technician")
+                .map("'SELECT _id AS id FROM jobs WHERE crew IN (SELECT _id FROM %s = auth.user_id())'"::formatted)
+                .collect(Collectors.joining(", "));
+        CompiledRules rules = RulesCompiler.compileRules(
+                "{config: {edition: 3}, streams: {s: {queries: [%s]}}}".formatted(queries), "rules.yaml", "app");
         Map<OutputTable, Long> counts = new HashMap<>();
-        rules.evaluateDocument("crews", Bytes.wrap(Arrays.copyOf(bson.array(), bson.limit()))).stream()
-                .flatMap(row -> OutputTable.streamCounted(row.bucket(), row.table()))
-                .forEach(table -> counts.put(table, 1L));
+        for (int index = 0; index < 10; index++) {
+            var bson = RawBsonDocument.parse(
+                            "{_id: %d, technician: 'ann', supervisor: 'sue', deputy: 'bob', auditor: %s}"
+                                    .formatted(index, index == 0 ? "'eve'" : "null"))
+                    .getByteBuffer();
+            rules.evaluateDocument("crews", Bytes.wrap(Arrays.copyOf(bson.array(), bson.limit()))).stream()
+                    .flatMap(row -> OutputTable.streamCounted(row.bucket(), row.table()))
+                    .distinct()
+                    .forEach(table -> counts.merge(table, 1L, Long::sum));
+        }
         return new RowLosses.Version(rules, counts);
     }
 
