@@ -58,4 +58,4 @@ All nodes can be upgraded at once from release 0.2.0 or earlier, which recorded 
 of the source then equal those of an execution in which the database only got new host names, so nothing can refuse the first and accept the second. The cluster replicates
 the copy correctly, and an older copy causes a re-snapshot. Edits that the backend writes to the original are not writes to the source, so P3 does not hold for them.
 
-A recorded host name that resolves, on one node only, to a copy with an intact sentinel is also accepted; the leaders discard that node's chunks.
+A recorded host name that resolves, on one node only, to a copy with an intact sentinel was also accepted until release 0.5.0, on the wrong assumption that it was enough for the leaders to discard that node's chunks. See [the bug](bug-node-routed-to-copy.md).

@@ -187,6 +187,11 @@ public final class IngestService implements AutoCloseable {
     }
 
     private SpoolNode getSpoolNode() {
+        if (sentinel.hasUnverifiedEvents()) {
+            throw new ServiceException(
+                    SpoolError.SPOOL_UNAVAILABLE,
+                    "The node %s has not verified its connection to the source.".formatted(cluster.nodeId()));
+        }
         return Optional.ofNullable(running).orElseThrow(() -> createNoSpoolError(cluster.nodeId()));
     }
 

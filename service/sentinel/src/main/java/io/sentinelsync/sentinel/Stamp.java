@@ -4,6 +4,14 @@ import io.sentinelsync.core.StreamId;
 
 /** A request that a bump carries through the change stream. */
 public sealed interface Stamp {
+    /** The owner of the spools' cursors and of the barriers that advance them. No stream has this ID. */
+    StreamId READER_ID = new StreamId(2);
+
+    /** Returns whether no stream or client waits for this stamp. */
+    default boolean isReaderBarrier() {
+        return this instanceof Barrier barrier && barrier.streamId().equals(READER_ID);
+    }
+
     /** A stream's private barrier. */
     record Barrier(StreamId streamId, long nonce) implements Stamp {}
 

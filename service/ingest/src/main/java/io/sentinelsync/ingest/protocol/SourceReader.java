@@ -12,6 +12,7 @@ import io.sentinelsync.ingest.protocol.AsyncCursor.Batch;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SegmentRecorder;
 import io.sentinelsync.ingest.spool.Spool;
+import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceError;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps one cursor of the source open and records it in a spool. It needs nothing but the source. Thread-safe. */
 public final class SourceReader {
     /** Appears as the comment of the readers' cursors and in their barriers. No stream has this ID. */
-    public static final StreamId READER_ID = new StreamId(2);
+    public static final StreamId READER_ID = Stamp.READER_ID;
 
     private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
 

@@ -21,6 +21,19 @@ interface DatabaseCheck {
     /** Checks for lost data before the epoch of {@code latest} is installed. It can throw, or start a further epoch. Blocks. */
     default void prepareRepair(MetadataView latest) {}
 
+    /** Returns whether {@link #verifyConnection} must precede the next use of the source. Does not block. */
+    default boolean needsVerification() {
+        return false;
+    }
+
+    /** Returns whether {@link #verifyConnection} has failed for the current connection without refusing it. Does not block. */
+    default boolean isConnectionUndecided() {
+        return false;
+    }
+
+    /** Throws unless the peers confirm that this node's connection leads to their database. Writes to it, and blocks. */
+    default void verifyConnection() {}
+
     /** Updates the refusal after a read that returned {@code sentinel}, which no other cluster owns. Blocks. */
     default void inspectSentinel(@Nullable Bytes sentinel) {}
 }

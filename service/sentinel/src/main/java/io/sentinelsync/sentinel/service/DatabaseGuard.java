@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Lets this node use its source only at an address that the {@link SourceRecord} has. A node with another address writes
  * no sentinel there. If the cluster's sentinel advances there all the same, the address is another route to the cluster's
  * database or a live mirror of it. The node then writes a marker, and records the address once another node finds that
- * marker. The sentinel of a copy never advances, and a marker in a mirror never reaches the original. Thread-safe.
+ * marker. The sentinel of a copy never advances, and a marker in a mirror never reaches the original. At a recorded
+ * address, the {@link ConnectionVerifier} checks each connection. Thread-safe.
  */
 final class DatabaseGuard implements DatabaseCheck {
     private final ClusterClient cluster;
@@ -38,6 +39,7 @@ final class DatabaseGuard implements DatabaseCheck {
     private final SentinelStore store;
     private final SourceAddress address;
     private final SourceViews views;
+    private final ConnectionVerifier verifier;
     private final DataLossGuard dataLoss;
     private final long markerNonce = ThreadLocalRandom.current().nextLong();
 
@@ -52,7 +54,9 @@ final class DatabaseGuard implements DatabaseCheck {
             SentinelStore store,
             SourceAddress address,
             SourceViews views,
+            ConnectionVerifier verifier,
             DataLossGuard dataLoss) {
+        this.verifier = verifier;
         this.cluster = cluster;
         this.store = store;
         this.address = address;
@@ -68,6 +72,46 @@ final class DatabaseGuard implements DatabaseCheck {
 
     /** Returns the refusal if this node's configuration or network is its cause. */
     Optional<ServiceException> findMismatch() {
+        return findMismatchByReads().or(this::findMismatchByMarker);
+    }
+
+    @Override
+    public boolean needsVerification() {
+        return verifier.needsVerification();
+    }
+
+    @Override
+    public boolean isConnectionUndecided() {
+        return verifier.isUndecided();
+    }
+
+    @Override
+    public void verifyConnection() {
+        verifier.verifyConnection();
+    }
+
+    /** Verifies a connection that no role uses, or that the peers have contradicted. No other cluster may own the source. Blocks. */
+    void refreshVerification() {
+        boolean isDue =
+                !isNewCluster(metadata.getView()) || findMismatchByMarker().isPresent();
+        if (isDue && findMismatchByReads().isEmpty()) {
+            verifier.refreshVerification();
+        }
+    }
+
+    private Optional<ServiceException> findMismatchByMarker() {
+        List<NodeId> peers = verifier.getContradictingPeers();
+        return peers.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new ServiceException(SentinelError.SOURCE_MISMATCH, """
+                        This node has written a marker at source=%s that nodes=%s do not find, so it reaches another \
+                        database than they do, and does not replicate it. Remedy: check which servers the hosts of \
+                        source.uri resolve to on each node.\
+                        """.formatted(address, peers)));
+    }
+
+    /** Returns the part of {@link #findMismatch} that also forbids the write of a marker. */
+    Optional<ServiceException> findMismatchByReads() {
         SourceRecord record = getRecord();
         if (!record.hasAddress(address)) {
             String cause = record.addresses().isEmpty()

@@ -8,32 +8,59 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The source as readers, scan workers and leaders get it. While the node is refused, every call fails, also on a cursor that
- * is already open. It is a dynamic proxy so that a new method of {@link Source} cannot omit the check.
+ * is already open. While its connection is not verified, all but the reader's calls fail.
+ * It is a dynamic proxy so that a new method of {@link Source} cannot omit the check.
  */
 final class GuardedSource {
     private final OwnershipGuard guard;
     private final BooleanSupplier isUsable;
+    private final Runnable onUnverifiedEvents;
 
-    GuardedSource(OwnershipGuard guard, BooleanSupplier isUsable) {
+    GuardedSource(OwnershipGuard guard, BooleanSupplier isUsable, Runnable onUnverifiedEvents) {
         this.guard = guard;
         this.isUsable = isUsable;
+        this.onUnverifiedEvents = onUnverifiedEvents;
     }
 
-    <T> T createProxy(Class<T> type, T target) {
+    Source createProxy(Source source) {
+        return createProxy(Source.class, source, guard::checkAccess);
+    }
+
+    private <T> T createProxy(Class<T> type, T target, Runnable defaultCheck) {
         return Reflection.newProxy(type, (proxy, method, arguments) -> {
-            switch (method.getName()) {
-                case "isReachable" -> {
-                    return isUsable.getAsBoolean();
-                }
-                case "close", "equals", "hashCode", "toString" -> {}
-                default -> guard.throwIfRefused();
+            if (method.getName().equals("isReachable")) {
+                return isUsable.getAsBoolean();
             }
+            Runnable check = selectCheck(method.getName(), defaultCheck);
+            check.run();
             try {
                 Object result = method.invoke(target, arguments);
-                return result instanceof ChangeCursor cursor ? createProxy(ChangeCursor.class, cursor) : result;
+                if (result instanceof ChangeCursor cursor) {
+                    return createProxy(ChangeCursor.class, cursor, check);
+                }
+                // The driver can have reconnected during the call.
+                check.run();
+                return result;
             } catch (InvocationTargetException e) {
                 throw e.getCause();
             }
         });
+    }
+
+    private Runnable selectCheck(String methodName, Runnable defaultCheck) {
+        return switch (methodName) {
+            case "close", "equals", "hashCode", "toString" -> () -> {};
+            // These return no data, and checkSource must be able to report why no marker can be written.
+            case "hasAdvanced", "listMembers", "getConnectionGeneration", "checkSource" -> guard::throwIfRefused;
+            case "readSentinel" -> guard::checkReaderAccess;
+            case "openSharedCursor" -> this::checkSharedCursor;
+            default -> defaultCheck;
+        };
+    }
+
+    private void checkSharedCursor() {
+        if (!guard.checkReaderAccess()) {
+            onUnverifiedEvents.run();
+        }
     }
 }

@@ -14,6 +14,7 @@ import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.SourceException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,36 @@ final class OwnershipGuard {
     /** See {@link DatabaseCheck#prepareRepair}. */
     void prepareRepair(MetadataView latest) {
         databaseCheck.prepareRepair(latest);
+    }
+
+    /** Throws unless this node may use the source now. Blocks only after a new connection to the source. */
+    void checkAccess() {
+        throwIfRefused();
+        if (databaseCheck.needsVerification()) {
+            // The verification writes a marker, which must not reach the database of another cluster.
+            readSentinel();
+            throwIfRefused();
+            databaseCheck.verifyConnection();
+        }
+    }
+
+    /**
+     * Like {@link #checkAccess}, but returns false instead of throwing if too few peers answer. The node may then only keep the
+     * streams' positions from expiring: it may record events that it does not serve, and write its reader's barriers.
+     */
+    boolean checkReaderAccess() {
+        if (!databaseCheck.isConnectionUndecided()) {
+            try {
+                checkAccess();
+                return true;
+            } catch (SourceException e) {
+                if (!databaseCheck.isConnectionUndecided()) {
+                    throw e;
+                }
+            }
+        }
+        throwIfRefused();
+        return false;
     }
 
     /** Throws the refusal that a takeover would not end. */

@@ -26,6 +26,7 @@ import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
@@ -60,6 +61,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     private final SentinelStore store;
     private final SourceViews views;
     private final DataLossGuard dataLoss;
+    private final ConnectionVerifier verifier;
     private final DatabaseGuard database;
     private final OwnershipGuard guard;
     private final SourceProbe probe;
@@ -97,7 +99,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         this.store = store;
         views = new SourceViews(cluster, store, address, viewPool);
         dataLoss = new DataLossGuard(metadata, events, address, dataLossCheck, Ticker.systemTicker());
-        database = new DatabaseGuard(cluster, store, address, views, dataLoss);
+        verifier = new ConnectionVerifier(cluster, store, viewPool);
+        database = new DatabaseGuard(cluster, store, address, views, verifier, dataLoss);
         guard = new OwnershipGuard(
                 store, metadata, events, new SentinelOwner(cluster.metadata().getClusterId()), database);
         updater = createUpdater();
@@ -114,11 +117,16 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         rpc.register(SentinelMethods.SUBMIT_OVERDUE, stamps -> submitUnlessRefused(standby, stamps));
         rpc.register(
                 SentinelMethods.HEARTBEAT,
-                request -> CompletableFuture.completedFuture(writer.isHealthy() && isSourceUsable()));
+                request -> CompletableFuture.completedFuture(
+                        writer.isHealthy() && isSourceUsable() && !verifier.isUndecided()));
+        rpc.register(
+                ConnectionVerifier.VOTE_ON_MARKER,
+                marker -> CompletableFuture.supplyAsync(
+                        () -> verifier.voteOnMarker(marker, this::checkMarkerAllowed), viewPool));
         subscription = metadata.subscribe(this::updateCandidates);
+        probe = new SourceProbe(metadata, events, guard, database, this);
         heartbeatTask =
                 PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendHeartbeats, settings.heartbeatInterval());
-        probe = new SourceProbe(metadata, events, guard, database, this);
     }
 
     /** Blocks for a few seconds at most, and only if the metadata does not record {@code address}. */
@@ -138,7 +146,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     /** Returns a view of {@code source} that is unreachable, and fails every call, while this node is refused. */
     public Source guardSource(Source source) {
-        return new GuardedSource(guard, this::isSourceUsable).createProxy(Source.class, source);
+        return new GuardedSource(guard, this::isSourceUsable, verifier::recordUnverifiedEvents).createProxy(source);
     }
 
     public SourceCommands createSourceCommands() {
@@ -177,7 +185,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     public CompletableFuture<Long> checkDataLoss(StreamId streamId) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    guard.throwIfRefused();
+                    guard.checkAccess();
                     return dataLoss.checkStream(streamId);
                 },
                 dataLossPool);
@@ -195,7 +203,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         }
         return CompletableFuture.runAsync(
                 () -> {
-                    guard.throwIfRefused();
+                    guard.checkAccess();
                     dataLoss.updateBaseline(streamId, checkpointId);
                 },
                 dataLossPool);
@@ -209,6 +217,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     @Override
     public Optional<ServiceException> findRefusal() {
         return guard.findRefusal();
+    }
+
+    @Override
+    public boolean hasUnverifiedEvents() {
+        return verifier.hasUnverifiedEvents();
     }
 
     @Override
@@ -282,9 +295,27 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     /** A refusal makes the sender select another writer at once. */
     private CompletableFuture<Duration> submitUnlessRefused(SentinelWriter target, List<Stamp> stamps) {
+        if (verifier.isUndecided() && !stamps.stream().allMatch(Stamp::isReaderBarrier)) {
+            return CompletableFuture.failedFuture(new ServiceException(
+                    SentinelError.SENTINEL_WRITER_UNAVAILABLE,
+                    "The sentinel writer has not verified its connection to the source."));
+        }
         return guard.findRefusal()
                 .<CompletableFuture<Duration>>map(CompletableFuture::failedFuture)
                 .orElseGet(() -> target.submitStamps(stamps));
+    }
+
+    /** Throws if this node must not even write a marker to its source. Blocks. */
+    private void checkMarkerAllowed() {
+        Optional<ServiceException> refusal = guard.findOwnerRefusal()
+                .or(database::findMismatchByReads)
+                .or(() -> guard.getOwner()
+                        .findRefusal(
+                                store.readSentinel(),
+                                SentinelEpoch.readFrom(cluster.metadata().getView())));
+        if (refusal.isPresent()) {
+            throw refusal.get();
+        }
     }
 
     private boolean isSourceUsable() {
@@ -378,6 +409,9 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private void sendHeartbeats() {
+        if (verifier.isRetryDue() && store.isReachable()) {
+            probe.requestVerification();
+        }
         for (NodeId node : applyToRouter(state -> state.startHeartbeats(System.nanoTime()))) {
             Futures.logFailure(cluster.callNodeOrSelf(
                             node, SentinelMethods.HEARTBEAT, true, settings.heartbeatTimeout())

@@ -68,8 +68,8 @@ final class SentinelUpdater {
     }
 
     /** Returns true if the source acknowledged a bump with {@code stamps}, or false after one step of a repair. Throws while the guard refuses the source. */
-    boolean writeBump(List<Stamp> stamps) throws InterruptedException, ExecutionException {
-        guard.throwIfRefused();
+    boolean writeBump(List<Stamp> requested) throws InterruptedException, ExecutionException {
+        List<Stamp> stamps = selectAllowedStamps(requested);
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         if (!epoch.installed()) {
             runRepairStep();
@@ -100,6 +100,17 @@ final class SentinelUpdater {
             ceilingUpdate = updateEpoch(raise);
         }
         return true;
+    }
+
+    /** A stamp in a copy of the database would be answered early. Callers repeat those that the result omits. */
+    private List<Stamp> selectAllowedStamps(List<Stamp> stamps) {
+        if (stamps.stream().noneMatch(Stamp::isReaderBarrier)) {
+            guard.checkAccess();
+            return stamps;
+        }
+        return guard.checkReaderAccess()
+                ? stamps
+                : stamps.stream().filter(Stamp::isReaderBarrier).toList();
     }
 
     /** Returns the checkpoint ID of the last bump that the source acknowledged to this writer. */
@@ -167,6 +178,7 @@ final class SentinelUpdater {
 
     /** A bump also matches nothing on a deposed primary, so only the latest sentinel can show damage. */
     private void handleMismatch(SentinelEpoch epoch, long minCounter) throws InterruptedException, ExecutionException {
+        guard.checkAccess();
         // The second read writes a marker, which must not reach the database of another cluster.
         guard.readSentinel();
         guard.throwIfRefused();
@@ -201,6 +213,7 @@ final class SentinelUpdater {
     }
 
     private void runRepairStep() throws InterruptedException, ExecutionException {
+        guard.checkAccess();
         Bytes observed = guard.readSentinel();
         guard.throwIfRefused();
         MetadataView latestView = metadata.readLatest().get();

@@ -20,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,7 @@ final class SourceProbe implements AutoCloseable {
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
             1, DaemonThreads.createFactory("sentinel-probe"), new ThreadPoolExecutor.DiscardPolicy());
     private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
+    private final AtomicBoolean isVerificationQueued = new AtomicBoolean();
     private final Stopwatch uptime = Stopwatch.createStarted();
 
     /** Repeated requests with one nonce are one stamp, so they do not accumulate while no node can write. */
@@ -79,6 +81,16 @@ final class SourceProbe implements AutoCloseable {
         }
     }
 
+    /** Repeats an undecided verification before the next probe. Does not block. */
+    void requestVerification() {
+        if (!isVerificationQueued.getAndSet(true)) {
+            executor.execute(() -> {
+                refreshVerification();
+                isVerificationQueued.set(false);
+            });
+        }
+    }
+
     @Override
     public void close() {
         executor.shutdownNow();
@@ -93,6 +105,7 @@ final class SourceProbe implements AutoCloseable {
         completeStartupIfDecided();
         guard.refreshState();
         completeStartupIfDecided();
+        refreshVerification();
         // Without streams nothing else advances the sentinel. The first bump ends a new cluster's election of its
         // database, so the other founders get time to start.
         if (database.isUndecided() && (hasEpoch() || hasWaitedForFounders())) {
@@ -104,6 +117,17 @@ final class SourceProbe implements AutoCloseable {
             interval = guard.isVerified() ? VERIFIED_INTERVAL : REFUSED_INTERVAL;
         }
         PeriodicTasks.scheduleOnce(executor, this::runProbe, interval.toMillis(), MILLISECONDS);
+    }
+
+    private void refreshVerification() {
+        if (guard.findReadFailure().isPresent() || guard.findOwnerRefusal().isPresent()) {
+            return;
+        }
+        try {
+            database.refreshVerification();
+        } catch (RuntimeException e) {
+            LOG.debug("Cannot verify the connection to the source; the next probe retries.", e);
+        }
     }
 
     private void completeStartupIfDecided() {

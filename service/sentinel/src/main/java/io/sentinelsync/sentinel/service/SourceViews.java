@@ -37,7 +37,7 @@ final class SourceViews {
     private static final RpcMethod<Long, Boolean> FIND_MARKER = new RpcMethod<>(
             "sentinel.findMarker", TrafficClass.CONTROL, Codec.ofJson(Long.class), RpcMethod.ACKNOWLEDGEMENT);
 
-    private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
+    static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     private final ClusterClient cluster;
     private final SourceAddress address;

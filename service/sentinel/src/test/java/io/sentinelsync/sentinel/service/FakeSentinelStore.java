@@ -4,6 +4,8 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,11 @@ final class FakeSentinelStore implements SentinelStore {
     volatile Runnable beforeMarkerWrite = () -> {};
     volatile long connectionGeneration;
     volatile boolean reachable = true;
+
+    /** Whether each write of a marker times out, and becomes visible only at the next one. */
+    volatile boolean delaysMarkers;
+
+    private volatile Runnable delayedMarkerWrite = () -> {};
 
     FakeSentinelStore(Database database) {
         this.database = database;
@@ -110,6 +117,11 @@ final class FakeSentinelStore implements SentinelStore {
     @Override
     public void writeMarker(String markerId, long nonce) {
         beforeMarkerWrite.run();
+        if (delaysMarkers) {
+            delayedMarkerWrite.run();
+            delayedMarkerWrite = () -> database.markers.put(markerId, nonce);
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "No majority has the marker yet.");
+        }
         database.markers.put(markerId, nonce);
     }
 

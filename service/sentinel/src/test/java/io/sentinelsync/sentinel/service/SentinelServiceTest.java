@@ -2,8 +2,10 @@ package io.sentinelsync.sentinel.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
@@ -12,6 +14,7 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
@@ -19,6 +22,9 @@ import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -193,12 +199,113 @@ class SentinelServiceTest {
                 .until(() -> preferredWriter.service.findRefusal().isEmpty());
     }
 
+    @Test
+    void writesNoStampToCopyAfterReconnection() {
+        confirmRequest(1);
+        FakeSentinelStore.Database copy = reconnectToCopy(List.of(preferredWriter));
+
+        requester.service.requestCheckpoint("default", 1, 2);
+        await().atMost(TIMEOUT)
+                .until(() -> getWrittenNonces(copy).contains(2L)
+                        || preferredWriter.service.findSourceProblem().isPresent());
+
+        assertThat(getWrittenNonces(copy)).doesNotContain(2L);
+        assertThat(preferredWriter.service.findSourceProblem().orElseThrow()).hasMessageContaining("do not find");
+        assertThat(preferredWriter.service.isReady()).isFalse();
+        confirmRequest(2);
+
+        preferredWriter.store.database = database;
+        await().atMost(TIMEOUT).until(preferredWriter.service::isReady);
+    }
+
+    @Test
+    void discardsReadDuringWhichNodeReconnectedToCopy() {
+        confirmRequest(1);
+        Source source = requester.service.guardSource(Reflection.newProxy(Source.class, (proxy, method, arguments) -> {
+            reconnectToCopy(List.of(requester));
+            return 0L;
+        }));
+
+        assertThatThrownBy(() -> source.estimateDocumentCount("orders")).isInstanceOf(ServiceException.class);
+    }
+
+    @Test
+    void usesNoNewConnectionWhilePeersAreSilent() {
+        confirmRequest(1);
+        Source source =
+                requester.service.guardSource(Reflection.newProxy(Source.class, (proxy, method, arguments) -> 0L));
+        nodes.subList(0, 2).forEach(Node::stopNode);
+
+        requester.store.connectionGeneration = 1;
+
+        assertThatThrownBy(() -> source.estimateDocumentCount("orders")).hasMessageContaining("too few replicators");
+        assertThat(requester.service.isReady()).isTrue();
+    }
+
+    @Test
+    void recordsButServesNoEventsAndWritesOnlyReaderBarriersWhilePeersAreSilent() {
+        confirmRequest(1);
+        ChangeCursor cursor = Reflection.newProxy(ChangeCursor.class, (proxy, method, arguments) -> List.of());
+        Source source =
+                requester.service.guardSource(Reflection.newProxy(Source.class, (proxy, method, arguments) -> cursor));
+        nodes.subList(0, 2).forEach(Node::stopNode);
+        FakeSentinelStore.Database copy = reconnectToCopy(List.of(requester));
+
+        assertThat(source.openSharedCursor(Stamp.READER_ID, 0, CollectionFilter.NONE, null)
+                        .fetchBatch())
+                .isEmpty();
+        await().atMost(TIMEOUT).until(() -> {
+            requester.service.requestCheckpoint("default", 1, 2);
+            requester.service.requestBarrier(Stamp.READER_ID, 0);
+            return copy.getEvents().size() >= 2;
+        });
+
+        assertThat(requester.service.hasUnverifiedEvents()).isTrue();
+        assertThat(getWrittenNonces(copy)).isEmpty();
+    }
+
+    @Test
+    void verifiesConnectionWhoseMarkerIsAcknowledgedTooLate() {
+        confirmRequest(1);
+        Source source =
+                requester.service.guardSource(Reflection.newProxy(Source.class, (proxy, method, arguments) -> 7L));
+        requester.store.delaysMarkers = true;
+
+        requester.store.connectionGeneration = 1;
+
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> source.estimateDocumentCount("orders") == 7);
+    }
+
+    @Test
+    void refusesNodeThatKeepsOldConnectionWhileMajorityReconnectsElsewhere() {
+        confirmRequest(1);
+        FakeSentinelStore.Database copy = reconnectToCopy(nodes.subList(1, 3));
+
+        await().atMost(TIMEOUT).until(() -> !preferredWriter.service.isReady());
+        requester.service.requestCheckpoint("default", 1, 2);
+
+        await().atMost(TIMEOUT).until(() -> getWrittenNonces(copy).contains(2L));
+        assertThat(getWrittenNonces()).doesNotContain(2L);
+    }
+
+    private FakeSentinelStore.Database reconnectToCopy(List<Node> reconnectedNodes) {
+        var copy = new FakeSentinelStore.Database();
+        copy.restoreSentinel(database.getSentinel());
+        reconnectedNodes.forEach(node -> node.store.database = copy);
+        reconnectedNodes.forEach(node -> node.store.connectionGeneration = 1);
+        return copy;
+    }
+
     private void confirmRequest(long nonce) {
         requester.service.requestCheckpoint("default", 1, nonce);
         await().atMost(TIMEOUT).until(() -> getWrittenNonces().contains(nonce));
     }
 
     private Set<Long> getWrittenNonces() {
+        return getWrittenNonces(database);
+    }
+
+    private static Set<Long> getWrittenNonces(FakeSentinelStore.Database database) {
         return database.getEvents().stream()
                 .flatMap(event -> event.requests().stream())
                 .map(Stamp.CheckpointRequest::nonce)
