@@ -22,6 +22,14 @@ public interface SentinelClient {
     CompletableFuture<?> fenceStream(StreamId streamId);
 
     /**
+     * Makes the writer move the checkpoint counter above the {@link ClockCounter}, and so above every counter of a history
+     * that both the disks and the source have lost. Completes with the checkpoint ID that the writer will pass.
+     */
+    default CompletableFuture<Long> fenceAtClock() {
+        return CompletableFuture.completedFuture(0L);
+    }
+
+    /**
      * Fails, and makes every stream wait for an operator, if the source has lost most documents of {@code streamId} since the
      * sentinel's repair began. A stream calls it before it lifts a fence, and before it publishes a re-snapshot above one.
      * The result is the number of further documents that the stream may lose before it must repeat the call.

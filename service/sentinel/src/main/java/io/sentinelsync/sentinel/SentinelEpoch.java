@@ -46,6 +46,9 @@ public record SentinelEpoch(
     /** A deleted stream keeps its fence for a while, because its leader can still be running. */
     private static final int MAX_DELETED_FENCE_COUNT = 64;
 
+    /** No stream has this ID. */
+    private static final StreamId CLOCK_FENCE_ID = new StreamId(4);
+
     public SentinelEpoch(long epoch, long firstCounter, long ceiling, boolean installed) {
         this(epoch, firstCounter, ceiling, installed, List.of());
     }
@@ -145,6 +148,17 @@ public record SentinelEpoch(
         updated.removeIf(fence -> fence.streamId().equals(streamId));
         updated.add(new StreamFence(streamId, ceiling, generation, false));
         return withFences(updated);
+    }
+
+    /** Returns a record with which the writer moves the checkpoint counter above {@code clockCounter}. It bounds no stream. */
+    public SentinelEpoch addClockFence(long clockCounter) {
+        if (computeCounterAboveFences() > clockCounter || firstCounter > clockCounter) {
+            return this;
+        }
+        List<StreamFence> updated = new ArrayList<>(fences);
+        updated.removeIf(fence -> fence.streamId().equals(CLOCK_FENCE_ID));
+        updated.add(new StreamFence(CLOCK_FENCE_ID, clockCounter, 1, true));
+        return withFences(updated).reserveAboveFences();
     }
 
     /** Returns the record with {@code fence} lifted, unless a later fence has replaced it. */

@@ -1,6 +1,7 @@
 package io.sentinelsync.source;
 
 import io.sentinelsync.core.Bytes;
+import java.time.Duration;
 import java.util.OptionalLong;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,9 @@ public interface SentinelStore {
 
     /** Returns, without blocking, a number that rises whenever writes may have begun to reach another server. */
     long getConnectionGeneration();
+
+    /** Returns, without blocking, how far the clock of the last writable server is ahead of this node's, or zero if that is unknown. */
+    Duration getClockOffset();
 
     /** Returns, without blocking, whether a server that accepts writes has recently answered a heartbeat. */
     boolean isReachable();

@@ -321,6 +321,11 @@ public final class StreamProtocol {
         return fences.getFenceToLift();
     }
 
+    /** Returns whether a barrier of this leader has returned, with a counter that shows no damage. */
+    public boolean hasObservedOwnBarrier() {
+        return barriers.isObserved(1);
+    }
+
     public DataLossGate getDataLossGate() {
         return dataLossGate;
     }

@@ -76,6 +76,8 @@ final class LeaderTerm implements AutoCloseable {
     private volatile @Nullable Reason storageStall;
     private volatile long diskBytes;
     private volatile boolean isRepairingLoss;
+    private volatile boolean hasObservedBarrier;
+    private volatile boolean isSuspended;
     private @Nullable SnapshotEventAuditor eventAuditor;
     private long failedAtIndex;
     private long periodCount;
@@ -108,7 +110,7 @@ final class LeaderTerm implements AutoCloseable {
                 () -> diskBytes,
                 member::measureStorageLag);
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
-        recoveryFence = new RecoveryFence(cluster.metadata(), log, stream.id());
+        recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, stream.id());
         diskGuard = new DiskGuard(context, stream.id());
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
@@ -233,17 +235,22 @@ final class LeaderTerm implements AutoCloseable {
             storageStall = storageStalls.findStall(
                     storageLag, member.getState().head().hasIncompleteSnapshot(), System.nanoTime());
         }
-        OptionalLong recoveryLowerBoundId = recoveryFence.findLowerBoundId();
+        OptionalLong recoveryLowerBoundId = recoveryFence.findLowerBoundId(hasObservedBarrier);
         current.callProtocol((protocol, nowNanos) -> {
             protocol.observeRuleSet(Math.max(lowerBound, recoveryLowerBoundId.orElse(0)), 0);
             protocol.observeEpoch(SentinelEpoch.readFrom(metadata).epoch());
             protocol.setCheckpointsPaused(recoveryLowerBoundId.isEmpty());
-            protocol.setSuspension(context.sentinel()
+            Reason suspension = context.sentinel()
                     .findRefusal()
                     .map(Reason::fromFailure)
                     .orElseGet(() -> isPaused
                             ? Reason.of(ReplicatorError.STREAM_PAUSED, PAUSE_MESSAGE.formatted(stream.id()))
-                            : diskGuard.findStall(diskBytes)));
+                            : diskGuard.findStall(diskBytes));
+            protocol.setSuspension(suspension);
+            isSuspended = suspension != null;
+            if (protocol.hasObservedOwnBarrier()) {
+                hasObservedBarrier = true;
+            }
             // Keep reading once a seal is requested. Sealing can wait for a scan, so a pause for storage that has
             // lost every copy would never end.
             protocol.setScansPaused(areScansPaused && !isSealRequested);
@@ -316,7 +323,11 @@ final class LeaderTerm implements AutoCloseable {
     private void verifyRecoveryByDisks(StreamLeader current) {
         boolean cannotPublish = member.getState().head().hasIncompleteSnapshot()
                 || (current.getHealth().stall() != null && System.nanoTime() - startNanos >= RECOVERY_TIMEOUT_NANOS);
-        if (cannotPublish && log.isRecoveryUnverified() && recoveryProof.isDone()) {
+        if (cannotPublish
+                && log.isRecoveryUnverified()
+                && recoveryProof.isDone()
+                && recoveryFence.allowsProofByDisks(
+                        member.getState().head().checkpointId(), hasObservedBarrier, isSuspended)) {
             recoveryProof = log.proveLogComplete()
                     .thenAcceptAsync(
                             isComplete -> {

@@ -6,6 +6,8 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.sentinel.LostCounters;
+import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,24 +17,63 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a stream above the checkpoints that its log may have lost to an old disk. A new checkpoint alone does not, because
  * the source and its counter can have been restored to the same moment. So unless all members show that the log is
- * complete, the leader fences its own stream and publishes only above the fence. Not thread-safe.
+ * complete, the leader fences its own stream and publishes only above the fence. The metadata and all members can have
+ * gone back too, so it also publishes only above the clock. Not thread-safe.
  */
 final class RecoveryFence {
     private final Metadata metadata;
+    private final SentinelClient sentinel;
     private final ReplicatedLog log;
     private final StreamId streamId;
+
+    /** Stays set when the members' disks verify the log, because they do not show that the counter is current. */
+    private final boolean needsClockFence;
 
     /** Completes with the fence's checkpoint ID, or with 0 if the log is complete. */
     private @Nullable CompletableFuture<Long> attempt;
 
-    RecoveryFence(Metadata metadata, ReplicatedLog log, StreamId streamId) {
+    private @Nullable CompletableFuture<Long> clockAttempt;
+
+    RecoveryFence(Metadata metadata, SentinelClient sentinel, ReplicatedLog log, StreamId streamId) {
         this.metadata = metadata;
+        this.sentinel = sentinel;
         this.log = log;
         this.streamId = streamId;
+        needsClockFence = log.isRecoveryUnverified() && metadata.getView().isEnabled(FeatureLevel.LEVEL_5);
     }
 
-    /** Returns the ID that new checkpoints must exceed, or nothing while the stream must publish none. Call it periodically. */
-    OptionalLong findLowerBoundId() {
+    /**
+     * Returns the ID that new checkpoints must exceed, or nothing while the stream must publish none. Call it periodically.
+     *
+     * @param hasObservedBarrier whether the stream has accepted a new barrier. An earlier move to the clock would hide a
+     *     restore of the source from that check
+     */
+    OptionalLong findLowerBoundId(boolean hasObservedBarrier) {
+        OptionalLong fenceId = findFenceId();
+        if (!needsClockFence || fenceId.isEmpty()) {
+            return fenceId;
+        }
+        if (clockAttempt == null ? hasObservedBarrier : clockAttempt.isCompletedExceptionally()) {
+            clockAttempt = sentinel.fenceAtClock();
+        }
+        return getResult(clockAttempt).stream()
+                .map(clockId -> Math.max(clockId, fenceId.getAsLong()))
+                .findFirst();
+    }
+
+    /**
+     * Returns whether a stream that cannot publish may serve {@code checkpointId} once its members' disks agree. While the source
+     * does not answer, or has shown that the disks are old, clients may hold later checkpoints.
+     *
+     * @param isSuspended whether a pause, a hold, a refusal or a full disk keeps the stream from reading the source
+     */
+    boolean allowsProofByDisks(long checkpointId, boolean hasObservedBarrier, boolean isSuspended) {
+        boolean hasSourceEvidence = hasObservedBarrier
+                && (!needsClockFence || getResult(clockAttempt).isPresent());
+        return !LostCounters.mayExceed(metadata.getView(), checkpointId) && (isSuspended || hasSourceEvidence);
+    }
+
+    private OptionalLong findFenceId() {
         if (!log.isRecoveryUnverified() || !metadata.getView().isEnabled(FeatureLevel.LEVEL_3)) {
             return OptionalLong.of(0);
         }
@@ -47,8 +88,12 @@ final class RecoveryFence {
                                             .orElseThrow()
                                             .getMaxCheckpointId()));
         }
-        return attempt.isDone() && !attempt.isCompletedExceptionally()
-                ? OptionalLong.of(attempt.join())
+        return getResult(attempt);
+    }
+
+    private static OptionalLong getResult(@Nullable CompletableFuture<Long> future) {
+        return future != null && future.isDone() && !future.isCompletedExceptionally()
+                ? OptionalLong.of(future.join())
                 : OptionalLong.empty();
     }
 }

@@ -182,6 +182,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
+    public CompletableFuture<Long> fenceAtClock() {
+        return updater.fenceAtClock();
+    }
+
+    @Override
     public CompletableFuture<Long> checkDataLoss(StreamId streamId) {
         return CompletableFuture.supplyAsync(
                 () -> {

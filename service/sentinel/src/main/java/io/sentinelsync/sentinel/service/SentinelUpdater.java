@@ -8,8 +8,9 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.sentinel.CheckpointIds;
-import io.sentinelsync.sentinel.ClockCounter;
+import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
@@ -46,7 +47,7 @@ final class SentinelUpdater {
     private final Metadata metadata;
     private final EventLog eventLog;
     private final OwnershipGuard guard;
-    private final InstantSource clock;
+    private final CounterClock clock;
     private final RateLimiter repairLimiter = RateLimiter.create(1);
     private final Set<Long> epochsBeingReplaced = ConcurrentHashMap.newKeySet();
     private CompletableFuture<?> ceilingUpdate = CompletableFuture.completedFuture(true);
@@ -64,7 +65,7 @@ final class SentinelUpdater {
         this.metadata = metadata;
         this.eventLog = eventLog;
         this.guard = guard;
-        this.clock = clock;
+        this.clock = new CounterClock(clock, store);
     }
 
     /** Returns true if the source acknowledged a bump with {@code stamps}, or false after one step of a repair. Throws while the guard refuses the source. */
@@ -116,6 +117,13 @@ final class SentinelUpdater {
     /** Returns the checkpoint ID of the last bump that the source acknowledged to this writer. */
     long getLastAcknowledgedCheckpointId() {
         return CheckpointIds.fromCounter(lastAcknowledgedCounter + offset);
+    }
+
+    /** See {@link SentinelClient#fenceAtClock}. Thread-safe. */
+    CompletableFuture<Long> fenceAtClock() {
+        long counter = clock.getLowerCounter();
+        return updateEpoch(latest -> latest.addClockFence(counter))
+                .thenApply(changed -> CheckpointIds.fromCounter(counter));
     }
 
     void reportDamage(long epoch, String reason) {
@@ -208,7 +216,7 @@ final class SentinelUpdater {
     }
 
     private UnaryOperator<SentinelEpoch> createCeilingRaise(SentinelEpoch bumped, long counter) {
-        long clockCounter = ClockCounter.fromInstant(clock.instant());
+        long clockCounter = clock.getLowerCounter();
         return latest -> latest.raiseCeiling(bumped.epoch(), counter, clockCounter);
     }
 
@@ -229,6 +237,15 @@ final class SentinelUpdater {
             guard.throwIfRefused();
         }
         if (step instanceof UpdateEpoch update) {
+            if (update.next().epoch() > latest.epoch() && observed != null) {
+                var lost = new LostCounters(update.next().firstCounter() - 1);
+                metadata.update((metadataView, changes) -> {
+                            if (SentinelEpoch.readFrom(metadataView).equals(update.expected())) {
+                                changes.put(LostCounters.KEY, lost);
+                            }
+                        })
+                        .get();
+            }
             boolean changed = updateEpoch(current -> current.equals(update.expected()) ? update.next() : current)
                     .get();
             if (changed && update.next().epoch() > latest.epoch() && observed != null) {
@@ -256,7 +273,7 @@ final class SentinelUpdater {
 
     /** Each epoch or fence skips at least one second's worth of counters, so more frequent ones would outrun the clock. */
     private boolean isSkipDue(long nextCounter) {
-        return nextCounter <= ClockCounter.fromInstant(clock.instant()) || repairLimiter.tryAcquire();
+        return nextCounter <= clock.getLowerCounter() || repairLimiter.tryAcquire();
     }
 
     private CompletableFuture<Void> replaceEpoch(UnaryOperator<SentinelEpoch> transition, String reason) {

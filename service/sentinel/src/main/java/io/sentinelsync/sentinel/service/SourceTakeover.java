@@ -16,7 +16,6 @@ import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.SentinelStore;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
@@ -76,13 +75,16 @@ final class SourceTakeover {
                     cluster take-over --force` ends its replication.\
                     """.formatted(OBSERVATION_INTERVAL.toSeconds()));
         }
-        Instant now = clock.instant();
-        long clockCounter = ClockCounter.fromInstant(now);
-        checkArgument(
-                clockCounter > 0 && RepairPlanner.adoptValue(clockCounter) == clockCounter,
-                "This node's clock shows time=%s, which is outside the years 2020 to 2087. Remedy: set the clock.",
-                now);
         ParsedSentinel parsed = SentinelDocument.parse(observed);
+        // An export can be older than the lost cluster's last epoch, which only that cluster's sentinel shows.
+        boolean isClockOnlyBound = exported.epoch() > 0
+                && (!(parsed instanceof SentinelDocument) || guard.getOwner().isNamedBy(observed));
+        var counterClock = new CounterClock(clock, store);
+        long clockCounter = isClockOnlyBound ? counterClock.getHigherCounter() : counterClock.getLowerCounter();
+        checkArgument(
+                clockCounter > 0,
+                "This node's clock shows time=%s, which is outside the years 2020 to 2087. Remedy: set the clock.",
+                clock.instant());
         long usedEpoch = Math.max(exported.epoch(), RepairPlanner.adoptValue(parsed.epoch()));
         // A running owner issues further counters until the write below.
         long sentinelBound = parsed instanceof SentinelDocument document

@@ -6,6 +6,7 @@ import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ final class FakeSentinelStore implements SentinelStore {
     volatile Runnable beforeMarkerWrite = () -> {};
     volatile long connectionGeneration;
     volatile boolean reachable = true;
+    volatile Duration clockOffset = Duration.ZERO;
 
     /** Whether each write of a marker times out, and becomes visible only at the next one. */
     volatile boolean delaysMarkers;
@@ -138,6 +140,11 @@ final class FakeSentinelStore implements SentinelStore {
     @Override
     public long getConnectionGeneration() {
         return connectionGeneration;
+    }
+
+    @Override
+    public Duration getClockOffset() {
+        return clockOffset;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
@@ -153,6 +154,71 @@ class SourceOwnershipTest {
             now = now.plusSeconds(10L * (clusterId - 2));
             current.writeBump();
         }
+    }
+
+    @Test
+    void staysAboveLostClusterWhoseNodeClockWasFarAhead() {
+        Duration error = Duration.ofDays(3650);
+        now = now.plus(error);
+        owner.store.clockOffset = error.negated();
+        owner.writeBump();
+        SentinelEpoch exported = owner.getEpoch();
+        owner.takeOverSource(SentinelEpoch.NONE, false, () -> {});
+        owner.writeBump();
+        owner.updater.fenceAtClock().join();
+        database.restoreSentinel(null);
+        long highestCounter = owner.writeBump().getCheckpointCounter();
+        database.restoreSentinel(null);
+        now = now.minus(error);
+
+        newcomer.takeOverSource(exported, false, () -> {});
+
+        assertThat(newcomer.writeBump().getCheckpointCounter()).isGreaterThan(highestCounter);
+    }
+
+    @Test
+    void usesHigherClockWhenMetadataAndSentinelAreLost() {
+        owner.takeOverSource(SentinelEpoch.NONE, false, () -> {});
+        long highestCounter = owner.writeBump().counter();
+        database.restoreSentinel(null);
+        now = now.minus(Duration.ofDays(1));
+        newcomer.store.clockOffset = Duration.ofDays(1);
+
+        newcomer.takeOverSource(new SentinelEpoch(1, 1, 100, true), false, () -> {});
+
+        assertThat(newcomer.writeBump().counter()).isGreaterThan(highestCounter);
+    }
+
+    @Test
+    void movesAboveHistoryThatMetadataAndSentinelHaveLostTogether() {
+        Bytes backup = owner.writeBump().toBytes();
+        SentinelEpoch backupEpoch = owner.getEpoch();
+        owner.updater.fenceAtClock().join();
+        long lostCounter = owner.writeBump().getCheckpointCounter();
+        database.restoreSentinel(backup);
+        var restored = new Cluster(1);
+        restored.metadata.update((metadataView, changes) -> changes.put(SentinelEpoch.KEY, backupEpoch));
+        now = now.plusSeconds(3);
+
+        restored.updater.fenceAtClock().join();
+
+        assertThat(restored.writeBump().getCheckpointCounter()).isGreaterThan(lostCounter);
+        assertThat(restored.getEpoch().epoch()).isOne();
+    }
+
+    @Test
+    void recordsCountersThatOnlyMetadataHasLost() {
+        owner.writeBump();
+        SentinelEpoch backupEpoch = owner.getEpoch();
+        owner.updater.fenceAtClock().join();
+        long lostId = owner.writeBump().getCheckpointId();
+        var restored = new Cluster(1);
+        restored.metadata.update((metadataView, changes) -> changes.put(SentinelEpoch.KEY, backupEpoch.applyDamage(1)));
+
+        long nextId = restored.writeBump().getCheckpointId();
+
+        assertThat(LostCounters.mayExceed(restored.metadata.getView(), lostId)).isTrue();
+        assertThat(LostCounters.mayExceed(restored.metadata.getView(), nextId)).isFalse();
     }
 
     @Test

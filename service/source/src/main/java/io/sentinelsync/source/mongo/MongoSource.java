@@ -338,6 +338,11 @@ public final class MongoSource implements Source {
     }
 
     @Override
+    public Duration getClockOffset() {
+        return clients.getHealth().getClockOffset();
+    }
+
+    @Override
     public long getConnectionGeneration() {
         return clients.getConnectionGeneration();
     }

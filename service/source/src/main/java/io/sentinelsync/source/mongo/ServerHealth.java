@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonBoolean;
+import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 
@@ -24,6 +25,7 @@ final class ServerHealth implements ServerMonitorListener {
     private final Map<ServerAddress, Long> lastFailureNanos = new ConcurrentHashMap<>();
     private final MemberLag memberLag = new MemberLag();
     private volatile long lastWritableNanos = startNanos;
+    private volatile long clockOffsetMillis;
 
     @Override
     public void serverHeartbeatSucceeded(ServerHeartbeatSucceededEvent event) {
@@ -39,12 +41,19 @@ final class ServerHealth implements ServerMonitorListener {
         }
         if (isWritable(hello)) {
             lastWritableNanos = nowNanos;
+            if (hello.get("localTime") instanceof BsonDateTime time) {
+                clockOffsetMillis = time.getValue() - System.currentTimeMillis();
+            }
         }
     }
 
     static boolean isWritable(BsonDocument hello) {
         return BsonBoolean.TRUE.equals(hello.get("isWritablePrimary"))
                 || BsonBoolean.TRUE.equals(hello.get("ismaster"));
+    }
+
+    Duration getClockOffset() {
+        return Duration.ofMillis(clockOffsetMillis);
     }
 
     MemberLag getMemberLag() {

@@ -181,7 +181,8 @@ class ResnapshotIT extends FaultClusterFixture {
                     .filteredOn(checkpoint -> checkpoint.id() >= initial.id() && checkpoint.id() <= last.id())
                     .extracting(Checkpoint::rows)
                     .hasSameElementsAs(List.of(initial.rows(), last.rows()));
-            assertThat(last.id()).isLessThan(CheckpointIds.fromCounter(1L << 40));
+            // The damaged counter is 2^40. An earlier restart of all nodes can have moved the IDs to the clock.
+            assertThat(last.id() - initial.id()).isLessThan(CheckpointIds.fromCounter(1L << 39));
         }
         assertThat(countResnapshots()).isEqualTo(1);
     }
