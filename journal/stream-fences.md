@@ -60,7 +60,7 @@ One case remains, because the metadata can lose its end in the same way. The run
 
 In both, A, B and the source have the same state, and the request of a client that has cleared its data is the same. Any ID that they choose without C
 can be below the second execution's checkpoints. Waiting for C would stop every stream in the first execution, although two of three nodes are intact. A fence at the
-clock's counter would cover the second if the clocks are right, but I2 allows a clock only in an operator's takeover, which is the remedy.
+clock's counter would cover the second if the clocks are right, and release 0.5.0 [sets one](bug-old-disks-lower-checkpoints.md).
 
 ## Clients without data
 

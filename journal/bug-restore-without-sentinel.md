@@ -1,0 +1,10 @@
+# A restore of the data without the sentinel leaves stale rows (open)
+
+- **Found by** an independent model tester.
+- **Symptom.** In one run without a control, documents were restored while `mongod` ran standalone, and the sentinel was left alone. Clients kept the newer rows, with status healthy.
+- **Cause.** A standalone server writes no oplog, so the source breaks assumption A4: it omits changes between two sentinel events.
+- **What is detected.** A restore on a running replica set has events. One that replaces a collection changes its UUID, which the next poll finds
+  (`ScopedSnapshotTest.scansOnlyCollectionThatPollFindsReplaced`). One that replaces or drops the sentinel causes a repair.
+- **Why the rest is not.** After an edit in place, the oplog, the tokens, the sentinel and the catalog equal those after an ordinary restart of `mongod`. Only the documents
+  differ, so only a scan of all of them can tell the two apart, and P3 would require it before the first answer after every restart of any member: hours for 2 TB.
+- **Remedy.** Restore `_sentinel_sync` with the data, or run `stream resnapshot`. `verify` shows the differences.
