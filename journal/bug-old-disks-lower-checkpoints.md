@@ -7,9 +7,11 @@
 - **Fix.** After every unverified restart, a stream publishes only above the clock's counter, to which a fence moves the sentinel's offset. It asks for that only after
   its first barrier has been accepted, because the move would hide a restored source. The clock only raises a bound that was used before, so a wrong one breaks nothing that held without it.
   A stream that cannot publish no longer serves its old checkpoint before a barrier has returned, or at all once the sentinel has been found ahead of the metadata (`LostCounters`).
+  The first version made a restore of all nodes from before such a restart look like damage, and the re-snapshot failed `RecoveryIT`'s checksums. An unverified stream now
+  accepts a lost move of the offset up to the clock, and replays it.
 - **Tests.** `RecoveryFenceTest`; `SourceOwnershipTest.movesAboveHistoryThatMetadataAndSentinelHaveLostTogether` and `recordsCountersThatOnlyMetadataHasLost`.
   `ResnapshotIT` bounded the IDs by 2^40 counters to show that a damaged counter is not adopted; it now bounds their growth by 2^39.
 - **Cost.** After a restart of all nodes, clients cannot connect while the source is down, and the first checkpoint takes about half a second longer. IDs then exceed 2^53.
-  A restore of all nodes from before such a restart causes a re-snapshot, for which connecting clients wait. The reserve of counters for an outage of the metadata starts at 109 s again.
+  The reserve of counters for an outage of the metadata starts at 109 s again.
 - **What remains.** A stream on old disks that re-snapshots, or is paused, held, refused or out of disk space, still serves its old checkpoint if the sentinel is within the
   metadata's range. Its state then equals that after a power loss during a pause or a lag, when P5 requires that checkpoint. Status does not show a client whose position is above the head.

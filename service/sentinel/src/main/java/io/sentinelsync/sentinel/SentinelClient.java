@@ -30,6 +30,14 @@ public interface SentinelClient {
     }
 
     /**
+     * Like {@link #fenceAtClock}, but only if an earlier one that old disks have lost explains {@code event}, so that
+     * the streams replay that history without a re-snapshot. Completes with the resulting record.
+     */
+    default CompletableFuture<SentinelEpoch> adoptLostCounters(SentinelDocument event) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("This client has no metadata."));
+    }
+
+    /**
      * Fails, and makes every stream wait for an operator, if the source has lost most documents of {@code streamId} since the
      * sentinel's repair began. A stream calls it before it lifts a fence, and before it publishes a re-snapshot above one.
      * The result is the number of further documents that the stream may lose before it must repeat the call.

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** The source as one revision of a stream's rules sees it. Thread-safe; every method can block. */
 public final class StreamSource {
@@ -43,7 +44,11 @@ public final class StreamSource {
     private final CollectionFilter filter;
     private final DocumentEvaluator evaluator;
 
-    public StreamSource(ReplicatorContext context, StreamRecord stream, StreamRules streamRules) {
+    public StreamSource(
+            ReplicatorContext context,
+            StreamRecord stream,
+            StreamRules streamRules,
+            BooleanSupplier isRecoveryUnverified) {
         this.streamRules = streamRules;
         database = context.settings().database();
         streamId = stream.id();
@@ -58,6 +63,9 @@ public final class StreamSource {
                         rules::evaluateDocument,
                         () -> SentinelEpoch.readFrom(metadata.getView()),
                         () -> SentinelEpoch.readFrom(metadata.readLatest().join()))
+                .withEpochExtension((event, latest) -> isRecoveryUnverified.getAsBoolean()
+                        ? context.sentinel().adoptLostCounters(event).join()
+                        : latest)
                 .withCompression(new RowCompressor(
                         streamId, metadata, context.resources().getBlockingPool())::compressRow);
     }

@@ -23,6 +23,8 @@ import io.sentinelsync.stream.RowKey;
 import io.sentinelsync.stream.compression.RowCompressor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,18 +54,18 @@ public final class DocumentEvaluator {
     private final RowRules rules;
     private final RowCompression compression;
     private final Supplier<SentinelEpoch> localEpoch;
-    private final Supplier<SentinelEpoch> latestEpoch;
+    private final Function<ParsedSentinel, SentinelEpoch> latestEpoch;
 
     /** {@code localEpoch} can be stale; {@code latestEpoch} is linearizable and is called only when that matters. */
     public DocumentEvaluator(RowRules rules, Supplier<SentinelEpoch> localEpoch, Supplier<SentinelEpoch> latestEpoch) {
-        this(rules, RowCompression.NONE, localEpoch, latestEpoch);
+        this(rules, RowCompression.NONE, localEpoch, event -> latestEpoch.get());
     }
 
     private DocumentEvaluator(
             RowRules rules,
             RowCompression compression,
             Supplier<SentinelEpoch> localEpoch,
-            Supplier<SentinelEpoch> latestEpoch) {
+            Function<ParsedSentinel, SentinelEpoch> latestEpoch) {
         this.rules = rules;
         this.compression = compression;
         this.localEpoch = localEpoch;
@@ -72,6 +74,17 @@ public final class DocumentEvaluator {
 
     public DocumentEvaluator withCompression(RowCompression rowCompression) {
         return new DocumentEvaluator(rules, rowCompression, localEpoch, latestEpoch);
+    }
+
+    /** Returns an evaluator that passes an event which is ahead of the latest epoch record to {@code extendEpoch}, and uses its result. */
+    public DocumentEvaluator withEpochExtension(
+            BiFunction<SentinelDocument, SentinelEpoch, SentinelEpoch> extendEpoch) {
+        return new DocumentEvaluator(rules, compression, localEpoch, event -> {
+            SentinelEpoch latest = latestEpoch.apply(event);
+            return event instanceof SentinelDocument document && document.getCheckpointCounter() > latest.ceiling()
+                    ? extendEpoch.apply(document, latest)
+                    : latest;
+        });
     }
 
     RowCompression getCompression() {
@@ -109,7 +122,7 @@ public final class DocumentEvaluator {
         SentinelEpoch known = localEpoch.get();
         boolean isAhead =
                 SentinelClassifier.classifyEvent(null, content, known) instanceof SentinelVerdict.AheadOfMetadata;
-        return new StreamEvent.Sentinel(change.token(), content, isAhead ? latestEpoch.get() : known);
+        return new StreamEvent.Sentinel(change.token(), content, isAhead ? latestEpoch.apply(content) : known);
     }
 
     /** Returns a document whose rows are plain. A null {@code bson} is a deletion. */

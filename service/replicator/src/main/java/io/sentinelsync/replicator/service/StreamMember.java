@@ -154,11 +154,11 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     StreamLeader createLeader(ReplicatedLog openLog) {
-        return new StreamLeader(context, stream, createSource(), openLog, stateMachine, index, executor);
+        return new StreamLeader(context, stream, createSource(openLog), openLog, stateMachine, index, executor);
     }
 
     /** Uses the rules that the log names or, if the metadata has dropped those, the oldest later ones. */
-    private StreamSource createSource() {
+    private StreamSource createSource(ReplicatedLog openLog) {
         int revision = getState().progress().rules().applied();
         MetadataKey<StreamRecord> key = StreamRecord.TABLE.getKey(stream.id());
         Metadata metadata = context.cluster().metadata();
@@ -175,7 +175,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                         ReplicatorError.STREAM_UNAVAILABLE,
                         "The metadata lacks the rules with revision=%d of streamId=%s. Remedy: deploy the rules with --migrate."
                                 .formatted(revision, stream.id())));
-        return new StreamSource(context, current, rules);
+        return new StreamSource(context, current, rules, openLog::isRecoveryUnverified);
     }
 
     /** Call it before a leader starts. */

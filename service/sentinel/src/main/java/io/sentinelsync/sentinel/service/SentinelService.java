@@ -25,6 +25,7 @@ import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceAddress;
@@ -184,6 +185,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     @Override
     public CompletableFuture<Long> fenceAtClock() {
         return updater.fenceAtClock();
+    }
+
+    @Override
+    public CompletableFuture<SentinelEpoch> adoptLostCounters(SentinelDocument event) {
+        return updater.adoptLostCounters(event);
     }
 
     @Override

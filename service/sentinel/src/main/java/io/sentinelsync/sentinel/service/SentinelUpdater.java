@@ -126,6 +126,23 @@ final class SentinelUpdater {
                 .thenApply(changed -> CheckpointIds.fromCounter(counter));
     }
 
+    /** See {@link SentinelClient#adoptLostCounters}. Thread-safe. */
+    CompletableFuture<SentinelEpoch> adoptLostCounters(SentinelDocument event) {
+        long clockCounter = clock.getLowerCounter();
+        return metadata.update((metadataView, changes) -> {
+                    SentinelEpoch latest = SentinelEpoch.readFrom(metadataView);
+                    if (metadataView.isEnabled(FeatureLevel.LEVEL_5)
+                            && event.epoch() == latest.epoch()
+                            && event.offset() > 0
+                            && event.getCheckpointCounter() > latest.ceiling()
+                            && event.getCheckpointCounter() <= clockCounter) {
+                        changes.put(SentinelEpoch.KEY, latest.addClockFence(clockCounter));
+                        changes.put(LostCounters.KEY, new LostCounters(clockCounter));
+                    }
+                })
+                .thenApply(SentinelEpoch::readFrom);
+    }
+
     void reportDamage(long epoch, String reason) {
         if (guard.findRefusal().isPresent()
                 || epoch < SentinelEpoch.readFrom(metadata.getView()).epoch()

@@ -12,9 +12,11 @@ import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.LostCounters;
+import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
@@ -204,6 +206,23 @@ class SourceOwnershipTest {
 
         assertThat(restored.writeBump().getCheckpointCounter()).isGreaterThan(lostCounter);
         assertThat(restored.getEpoch().epoch()).isOne();
+    }
+
+    @Test
+    void acceptsEventsAboveLostClockFenceButNoneAboveClock() {
+        owner.writeBump();
+        SentinelEpoch backupEpoch = owner.getEpoch();
+        owner.updater.fenceAtClock().join();
+        SentinelDocument lost = owner.writeBump();
+        owner.metadata.update((metadataView, changes) -> changes.put(SentinelEpoch.KEY, backupEpoch));
+        assertThat(owner.updater.adoptLostCounters(lost).join()).isEqualTo(backupEpoch);
+        now = now.plusSeconds(3);
+
+        SentinelEpoch extended = owner.updater.adoptLostCounters(lost).join();
+
+        assertThat(SentinelClassifier.classifyEvent(null, lost, extended)).isInstanceOf(SentinelVerdict.Next.class);
+        assertThat(LostCounters.mayExceed(owner.metadata.getView(), lost.getCheckpointId()))
+                .isTrue();
     }
 
     @Test
