@@ -8,6 +8,7 @@
 - **Without peers.** A node that is alone must keep the streams' positions from expiring. Its reader records and writes its own barriers, which nobody waits for,
   but the spool serves nobody until the connection is verified. What such a reader has recorded from a copy is not deleted. It holds no request, and only a stream whose
   position precedes the copy could read it, after the node's route has been corrected.
-- **Tests.** `MarkerVotesTest`; `SentinelServiceTest.writesNoStampToCopyAfterReconnection` and the five after it.
+  A node that starts without a metadata quorum marks its segments in a file. It deletes them unless that same connection is verified, so also after a crash or a failover meanwhile.
+- **Tests.** `MarkerVotesTest`; `ProvisionalSpoolTest.servesProvisionalSegmentsOnlyOnceTheirConnectionIsVerified`; `SentinelServiceTest.writesNoStampToCopyAfterReconnection` and the five after it.
 - **Cost.** A marker's write, a round trip and a deletion per node at each start and failover of the source. After either, a node serves no stream from the source until
   most replicators, or a verified one, reach the source too. Needs feature level 5. A copy that most replicators reach cannot be detected.

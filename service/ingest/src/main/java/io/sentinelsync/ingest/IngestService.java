@@ -60,7 +60,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -90,9 +89,7 @@ public final class IngestService implements AutoCloseable {
     private final NodeEnvironment environment = new NodeEnvironment();
     private final SpoolDirectory directory;
     private final @Nullable MetadataView unconfirmedMetadata;
-
-    /** The segments that existed before the provisional spool started; null until it starts. */
-    private volatile @Nullable Set<Long> earlierSegmentIds;
+    private final ProvisionalSegments provisionalSegments;
 
     /** It is never shut down, because calls in progress complete on it. Its threads end when they are idle. */
     private final Executor pool = Executors.newCachedThreadPool(DaemonThreads.createFactory("ingest-%d"));
@@ -151,6 +148,7 @@ public final class IngestService implements AutoCloseable {
         this.settings = settings;
         this.spoolSettings = spoolSettings;
         directory = new SpoolDirectory(settings.directory());
+        provisionalSegments = new ProvisionalSegments(directory, settings.directory());
         if (unconfirmedMetadata == null) {
             SpoolNode.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
         }
@@ -178,12 +176,7 @@ public final class IngestService implements AutoCloseable {
 
     /** Deletes what a provisional spool has added. Call it after {@link #close}. */
     public void deleteProvisionalSegments() {
-        Set<Long> earlier = earlierSegmentIds;
-        if (earlier != null) {
-            directory.listSegments().stream()
-                    .filter(id -> !earlier.contains(id))
-                    .forEach(directory::deleteSegment);
-        }
+        provisionalSegments.deleteSegments();
     }
 
     private SpoolNode getSpoolNode() {
@@ -200,6 +193,9 @@ public final class IngestService implements AutoCloseable {
         try {
             if (unconfirmedMetadata != null) {
                 startProvisionalSpool(unconfirmedMetadata);
+                return;
+            }
+            if (running == null && !resolveProvisionalSegments()) {
                 return;
             }
             MetadataView metadata = cluster.metadata().getView();
@@ -229,13 +225,28 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
+    /** Returns false while it is unknown whether a provisional spool has recorded the cluster's database. */
+    private boolean resolveProvisionalSegments() {
+        if (!provisionalSegments.isMarked()) {
+            return true;
+        }
+        // Generations never repeat, so the later read shows which connection this result is about.
+        boolean isVerified = sentinel.isConnectionVerified();
+        if (sentinel.findRefusal().isPresent() || !provisionalSegments.isRecordedIn(source.getConnectionGeneration())) {
+            provisionalSegments.deleteSegments();
+        } else if (isVerified) {
+            provisionalSegments.removeMark();
+        }
+        return !provisionalSegments.isMarked();
+    }
+
     /** A spool without streams would purge every segment, so it does not start. */
     private void startProvisionalSpool(MetadataView metadata) {
         if (running == null
                 && sentinel.findRefusal().isEmpty()
                 && SpoolPlacement.readFrom(metadata).hasMember(cluster.nodeId())
                 && !compileFilters(metadata).isEmpty()) {
-            earlierSegmentIds = Set.copyOf(directory.listSegments());
+            provisionalSegments.startRecording(source.getConnectionGeneration());
             updateSpool(metadata);
         }
     }

@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
@@ -42,6 +43,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The service on a copy of the metadata that can be stale. Closing it awaits its first reconciliation. */
 class ProvisionalSpoolTest {
@@ -51,6 +54,8 @@ class ProvisionalSpoolTest {
     private final FakeMetadata metadata = new FakeMetadata();
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private volatile boolean hasStartedSpool;
+    private long connectionGeneration = 1;
+    private boolean isConnectionVerified;
     private Optional<ServiceException> refusal = Optional.empty();
     private SpoolDirectory directory;
     private List<Long> initialSegmentIds;
@@ -118,13 +123,48 @@ class ProvisionalSpoolTest {
         assertThat(directory.listSegments()).containsExactlyInAnyOrderElementsOf(initialSegmentIds);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "1, true, false, true, true",
+        "1, false, false, true, false",
+        "1, false, true, false, true",
+        "2, true, false, false, true"
+    })
+    void servesProvisionalSegmentsOnlyOnceTheirConnectionIsVerified(
+            long laterGeneration, boolean isVerified, boolean isRefused, boolean isKept, boolean isStarted) {
+        addStream();
+        placeSpool();
+        startService().close();
+        recordSegment(100);
+        List<Long> recordedIds = directory.listSegments();
+        hasStartedSpool = false;
+        connectionGeneration = laterGeneration;
+        isConnectionVerified = isVerified;
+        if (isRefused) {
+            refusal = Optional.of(new ServiceException(RpcError.RPC_UNAVAILABLE, "The peers lack the marker."));
+        }
+
+        startService(null).close();
+
+        assertThat(hasStartedSpool).isEqualTo(isStarted);
+        assertThat(directory.listSegments())
+                .containsExactlyInAnyOrderElementsOf(isKept ? recordedIds : initialSegmentIds);
+    }
+
     private void assertNothingStarted() {
         assertThat(hasStartedSpool).isFalse();
         assertThat(directory.listSegments()).containsExactlyInAnyOrderElementsOf(initialSegmentIds);
     }
 
     private IngestService startService() {
+        return startService(metadata.getView());
+    }
+
+    private IngestService startService(MetadataView unconfirmedMetadata) {
         Source source = Reflection.newProxy(Source.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("getConnectionGeneration")) {
+                return connectionGeneration;
+            }
             throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has no source.");
         });
         return new IngestService(
@@ -134,10 +174,13 @@ class ProvisionalSpoolTest {
                 new TraceLog(),
                 failure -> {},
                 source,
-                Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> refusal),
+                Reflection.newProxy(
+                        SentinelClient.class,
+                        (proxy, method, arguments) ->
+                                method.getName().equals("isConnectionVerified") ? isConnectionVerified : refusal),
                 IngestSettings.createDefault(path, "app"),
                 new SpoolSettings(TIMEOUT, TIMEOUT, TIMEOUT, 1 << 20, SpoolSettings.SEGMENT_BYTES),
-                metadata.getView());
+                unconfirmedMetadata);
     }
 
     private void addStream() {

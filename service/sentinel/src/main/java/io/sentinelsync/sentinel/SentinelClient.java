@@ -61,6 +61,11 @@ public interface SentinelClient {
         return Optional.empty();
     }
 
+    /** Returns whether the peers have confirmed that the current connection leads to their database, or need not do so. */
+    default boolean isConnectionVerified() {
+        return true;
+    }
+
     /** Returns whether this node's spool must serve nobody, because its reader may have recorded a copy of the database. */
     default boolean hasUnverifiedEvents() {
         return false;

@@ -60,7 +60,7 @@ public interface SentinelStore {
 
     void deleteMarker(String markerId);
 
-    /** Returns, without blocking, a number that rises whenever writes may have begun to reach another server. */
+    /** Returns, without blocking, a number that rises whenever writes may have begun to reach another server. No other process has the same. */
     long getConnectionGeneration();
 
     /** Returns, without blocking, how far the clock of the last writable server is ahead of this node's, or zero if that is unknown. */

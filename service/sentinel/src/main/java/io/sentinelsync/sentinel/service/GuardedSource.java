@@ -49,9 +49,9 @@ final class GuardedSource {
 
     private Runnable selectCheck(String methodName, Runnable defaultCheck) {
         return switch (methodName) {
-            case "close", "equals", "hashCode", "toString" -> () -> {};
+            case "close", "getConnectionGeneration", "equals", "hashCode", "toString" -> () -> {};
             // These return no data, and checkSource must be able to report why no marker can be written.
-            case "hasAdvanced", "listMembers", "getConnectionGeneration", "checkSource" -> guard::throwIfRefused;
+            case "hasAdvanced", "listMembers", "getClockOffset", "checkSource" -> guard::throwIfRefused;
             case "readSentinel" -> guard::checkReaderAccess;
             case "openSharedCursor" -> this::checkSharedCursor;
             default -> defaultCheck;

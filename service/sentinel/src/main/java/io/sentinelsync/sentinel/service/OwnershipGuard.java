@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds whether this node may use its source. The state is per node, so one node with a wrong source URI does not stop
- * its cluster. A {@link ForeignOwnerRecord} decides only while no sentinel names an owner. Thread-safe.
+ * its cluster. A {@link ForeignOwnerRecord} decides only while this node reads no sentinel that names an owner. Thread-safe.
  */
 final class OwnershipGuard {
     private static final Logger LOG = LoggerFactory.getLogger(OwnershipGuard.class);
@@ -61,7 +61,6 @@ final class OwnershipGuard {
         this.metadata = metadata;
         this.eventLog = eventLog;
         this.owner = owner;
-        refusal = ForeignOwnerRecord.findRefusal(metadata.getView()).orElse(null);
     }
 
     SentinelOwner getOwner() {
@@ -74,7 +73,10 @@ final class OwnershipGuard {
 
     /** Returns the refusal of a sentinel that another cluster or a later release wrote, which a takeover ends. */
     synchronized Optional<ServiceException> findOwnerRefusal() {
-        return Optional.ofNullable(refusal);
+        boolean hasCurrentRead = hasReadSentinel && readFailure == null && store.isReachable();
+        return refusal != null || hasCurrentRead
+                ? Optional.ofNullable(refusal)
+                : ForeignOwnerRecord.findRefusal(metadata.getView());
     }
 
     /** Returns the failure of the last read of the sentinel, unless that read succeeded. */

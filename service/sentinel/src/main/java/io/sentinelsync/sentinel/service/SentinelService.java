@@ -231,6 +231,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
+    public boolean isConnectionVerified() {
+        return !verifier.needsVerification();
+    }
+
+    @Override
     public boolean hasUnverifiedEvents() {
         return verifier.hasUnverifiedEvents();
     }

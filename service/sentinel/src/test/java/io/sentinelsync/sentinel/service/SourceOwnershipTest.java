@@ -87,6 +87,19 @@ class SourceOwnershipTest {
     }
 
     @Test
+    void refusesNodeWithoutSourceWhosePeerHasFoundAnotherOwner() {
+        owner.recordAddress("app");
+        var isolated = new Cluster(1, owner.metadata);
+        isolated.writeBump();
+        isolated.store.reachable = false;
+        newcomer.takeOverSource(SentinelEpoch.NONE, true, () -> {});
+
+        owner.checkRefused(SentinelError.SOURCE_OWNED, "clusterId=fffffffffffffffe,");
+
+        assertThat(isolated.guard.findOwnerRefusal()).isPresent();
+    }
+
+    @Test
     void forgetsOwnerOfPreviousDatabase() {
         owner.writeBump();
         newcomer.recordAddress("app");

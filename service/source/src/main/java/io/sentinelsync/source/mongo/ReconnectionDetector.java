@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
@@ -20,7 +21,10 @@ final class ReconnectionDetector {
 
     private final Map<Monitor, Object> identities = new ConcurrentHashMap<>();
     private final Set<ServerAddress> writableServers = ConcurrentHashMap.newKeySet();
-    private final AtomicLong generation = new AtomicLong();
+
+    /** The random start keeps apart the generations of different processes. */
+    private final AtomicLong generation =
+            new AtomicLong(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE / 2));
 
     /** Returns the listener for one driver client. A client that replaces another must have an equal {@code clientKey}. */
     ServerMonitorListener createListener(Object clientKey) {
