@@ -11,6 +11,7 @@
   accepts a lost move of the offset up to the clock, and replays it.
 - **Tests.** `RecoveryFenceTest`; `SourceOwnershipTest.movesAboveHistoryThatMetadataAndSentinelHaveLostTogether` and `recordsCountersThatOnlyMetadataHasLost`.
   `ResnapshotIT` bounded the IDs by 2^40 counters to show that a damaged counter is not adopted; it now bounds their growth by 2^39.
+  `ReplicatorServiceIT` required the third case's behavior, a head without the source; it now requires that head of a paused stream.
 - **Cost.** After a restart of all nodes, clients cannot connect while the source is down, and the first checkpoint takes about half a second longer. IDs then exceed 2^53.
   The reserve of counters for an outage of the metadata starts at 109 s again.
 - **What remains.** A stream on old disks that re-snapshots, or is paused, held, refused or out of disk space, still serves its old checkpoint if the sentinel is within the

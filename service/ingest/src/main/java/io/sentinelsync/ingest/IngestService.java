@@ -168,7 +168,10 @@ public final class IngestService implements AutoCloseable {
         executor.shutdown();
         Uninterruptibles.awaitTerminationUninterruptibly(executor);
         SpoolNode current = running;
-        if (current != null && unconfirmedMetadata == null) {
+        // The handover's timer runs on the event loops, so it would never end without them.
+        if (current != null
+                && unconfirmedMetadata == null
+                && !cluster.rpc().getEventLoops().isShuttingDown()) {
             current.handOverEvents().join();
         }
         stopSpool();

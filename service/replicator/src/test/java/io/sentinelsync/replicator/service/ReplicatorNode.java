@@ -29,11 +29,15 @@ import io.sentinelsync.stream.feed.StorageProgress;
 import java.lang.reflect.InvocationTargetException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The replicator of one test node and the services that it needs, with a source connection that can be cut. */
 final class ReplicatorNode implements AutoCloseable {
+    /** These send nothing to the source. */
+    private static final Set<String> LOCAL_METHODS = Set.of("getConnectionGeneration", "getClockOffset");
+
     final ClusterNode member;
     final ReplicatorSettings settings;
 
@@ -61,7 +65,7 @@ final class ReplicatorNode implements AutoCloseable {
         this.settings = settings;
         source = MongoSource.connect(SourceSettings.createDefault(sourceUri, settings.database()));
         Source interruptibleSource = Reflection.newProxy(Source.class, (proxy, method, arguments) -> {
-            if (!isSourceReachable) {
+            if (!isSourceReachable && !LOCAL_METHODS.contains(method.getName())) {
                 if (method.getName().equals("isReachable")) {
                     return false;
                 }

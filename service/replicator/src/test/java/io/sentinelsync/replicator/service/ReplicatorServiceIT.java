@@ -14,6 +14,7 @@ import com.mongodb.client.model.Updates;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.node.TestCluster;
@@ -356,9 +357,12 @@ class ReplicatorServiceIT {
     }
 
     @Test
-    void reportsHeadOfRecoveringLogOnceAllMembersHaveComparedLogs() {
+    void reportsHeadOfPausedRecoveringLogOnceAllMembersHaveComparedLogs() {
         startStream(Long.MAX_VALUE);
         long checkpointId = waitForState(StreamState.STREAMING).checkpointId();
+        getMetadata()
+                .update((metadata, changes) -> PausedStreams.setPaused(metadata, changes, STREAM_ID, true))
+                .join();
         nodes.values().forEach(ReplicatorNode::close);
         cluster.stopNodes(0, 1, 2);
         cluster.startNodes(0, 1, 2);
