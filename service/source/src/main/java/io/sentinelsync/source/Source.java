@@ -1,8 +1,11 @@
 package io.sentinelsync.source;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,20 @@ public interface Source extends SentinelStore, AutoCloseable {
      * @param filter a query, possibly empty. The result can include documents that do not match it
      */
     Chunk readChunk(StreamId streamId, String collection, KeyRange range, BsonDocument filter, int maxDocumentCount);
+
+    /**
+     * Reads the sentinel and then, on the same server, every document in batches, through one cursor without a filter or an
+     * order. It shares no query with {@link #readChunk}, so it can check that scan. Only each of its calls to the source
+     * takes a bounded time.
+     *
+     * @param acceptsSentinel gets the sentinel as BSON, or null if it is absent
+     * @return false, with no document read, if the sentinel was refused
+     */
+    boolean visitDocuments(
+            StreamId streamId,
+            String collection,
+            Predicate<@Nullable Bytes> acceptsSentinel,
+            Consumer<List<Chunk.ScannedDocument>> visitor);
 
     /** Checks the requirements on the source without changing any document. Failures are returned as findings. */
     List<Finding> checkSource(CollectionFilter filter);

@@ -1,5 +1,6 @@
 package io.sentinelsync.control.verify;
 
+import com.google.common.base.Stopwatch;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
@@ -15,7 +16,6 @@ import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
-import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.FeedEntry;
@@ -26,9 +26,12 @@ import io.sentinelsync.stream.feed.PartitionFeed;
 import io.sentinelsync.stream.feed.PartitionListener;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -43,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  * difference in it is real.
  */
 final class SourceComparison implements PartitionListener, AutoCloseable {
-    private static final int CHUNK_DOCUMENT_COUNT = 2000;
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
     private static final long POLL_MILLIS = 50;
 
@@ -79,7 +81,10 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         feed = feeds.subscribePartitions(streamId, partitions, followedHead.position(), this);
     }
 
-    /** Adds the rows of every source document to the matcher, and passes each chunk's document count to {@code onProgress}. */
+    /**
+     * Adds the rows of every source document to the matcher, and passes each change of their count to {@code onProgress}. It
+     * avoids a snapshot's key ranges and filters, because it would omit the same documents as a faulty snapshot.
+     */
     void scanSource(IntConsumer onProgress) throws InterruptedException {
         long checkpointId = awaitFreshCheckpoint();
         CollectionFilter filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes());
@@ -89,16 +94,20 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
                 result -> parseCheckpointId(result.sentinel()) >= checkpointId);
         for (CollectionInfo collection : listing.collections()) {
             String name = collection.name();
-            for (KeyRange remaining = KeyRange.ALL; remaining != null; ) {
-                KeyRange range = remaining;
-                Chunk chunk = pollUntil(
-                        "a current page of collection=" + name,
-                        () -> source.readChunk(streamId, name, range, rules.getScanFilter(name), CHUNK_DOCUMENT_COUNT),
-                        result -> parseCheckpointId(result.sentinel()) >= checkpointId);
-                addExpectedRows(name, chunk);
-                onProgress.accept(chunk.documents().size());
-                remaining = chunk.remainingRange();
-            }
+            var visitedCount = new AtomicInteger();
+            pollUntil(
+                    "a current scan of collection=" + name,
+                    () -> {
+                        // A failed cursor cannot resume, so its documents are read again.
+                        onProgress.accept(-visitedCount.getAndSet(0));
+                        return source.visitDocuments(
+                                streamId, name, sentinel -> parseCheckpointId(sentinel) >= checkpointId, documents -> {
+                                    addExpectedRows(name, documents);
+                                    visitedCount.addAndGet(documents.size());
+                                    onProgress.accept(documents.size());
+                                });
+                    },
+                    isComplete -> isComplete);
         }
     }
 
@@ -145,8 +154,12 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
                 "checkpointId=" + minCheckpointId, () -> followedHead.checkpointId(), id -> id >= minCheckpointId);
     }
 
-    private void addExpectedRows(String collection, Chunk chunk) {
-        for (Chunk.ScannedDocument scanned : chunk.documents()) {
+    private void addExpectedRows(String collection, List<Chunk.ScannedDocument> documents) {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CancellationException("The node is stopping.");
+        }
+        checkFeed();
+        for (Chunk.ScannedDocument scanned : documents) {
             for (Row row : evaluator
                     .evaluateDocument(collection, scanned.key(), scanned.document())
                     .rows()) {
@@ -159,14 +172,19 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         return SentinelDocument.parse(sentinel) instanceof SentinelDocument document ? document.getCheckpointId() : 0;
     }
 
+    private void checkFeed() {
+        if (feedFailure != null) {
+            throw feedFailure;
+        }
+    }
+
+    /** The timeout excludes the first attempt, which can be a scan of any duration. */
     private <T> T pollUntil(String description, Supplier<T> query, Predicate<T> condition) throws InterruptedException {
         String lastFailure = "";
-        for (long startNanos = System.nanoTime();
-                System.nanoTime() - startNanos < WAIT_TIMEOUT.toNanos();
+        for (Stopwatch retries = Stopwatch.createUnstarted();
+                retries.elapsed().compareTo(WAIT_TIMEOUT) < 0;
                 Thread.sleep(POLL_MILLIS)) {
-            if (feedFailure != null) {
-                throw feedFailure;
-            }
+            checkFeed();
             try {
                 T result = query.get();
                 if (condition.test(result)) {
@@ -174,6 +192,9 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
                 }
             } catch (SourceException e) {
                 lastFailure = " " + e.getMessage();
+            }
+            if (!retries.isRunning()) {
+                retries.start();
             }
         }
         throw new ServiceException(

@@ -31,6 +31,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
@@ -83,7 +85,10 @@ class SourceComparisonTest {
         assertThat(directory).isEmptyDirectory();
     }
 
-    /** Each read of the sentinel is followed by two bumps and a checkpoint with the pending operations. */
+    /**
+     * Each read of the sentinel is followed by two bumps and a checkpoint with the pending operations. A snapshot's scan omits
+     * the document "missing".
+     */
     private Source createSource() {
         return Reflection.newProxy(Source.class, (proxy, method, arguments) -> switch (method.getName()) {
             case "readSentinel" -> {
@@ -93,9 +98,19 @@ class SourceComparisonTest {
             }
             case "listCollections" ->
                 new CollectionListing(encodeSentinel(counter), List.of(new CollectionInfo("jobs", "")), false, null);
-            case "readChunk" -> chunks.remove();
+            case "readChunk" -> createChunk(100, "equal=1", "stale=2", "racing=2");
+            case "visitDocuments" -> visitChunk(chunks.remove(), arguments);
             default -> throw new UnsupportedOperationException(method.getName());
         });
+    }
+
+    @SuppressWarnings("unchecked")
+    private static boolean visitChunk(Chunk chunk, Object[] arguments) {
+        boolean isAccepted = ((Predicate<Bytes>) arguments[2]).test(chunk.sentinel());
+        if (isAccepted) {
+            ((Consumer<List<Chunk.ScannedDocument>>) arguments[3]).accept(chunk.documents());
+        }
+        return isAccepted;
     }
 
     private Feeds createFeeds() {

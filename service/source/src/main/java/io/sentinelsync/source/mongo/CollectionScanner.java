@@ -17,6 +17,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -24,6 +26,7 @@ import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one collection in key order, with short queries on one server. */
 final class CollectionScanner {
@@ -35,6 +38,8 @@ final class CollectionScanner {
 
     /** A split runs three queries at most, which together must end before its caller's timeout of 10 s. */
     private static final Duration MAX_SAMPLING_TIME = Duration.ofSeconds(2);
+
+    private static final int VISIT_BATCH_SIZE = 2000;
 
     private static final BsonDocument ALL_TEXT_KEYS = BsonDocument.parse("{$gte: ''}");
 
@@ -157,6 +162,25 @@ final class CollectionScanner {
             }
         }
         return new Chunk(sentinel, parseDocuments(batch, range), range, null);
+    }
+
+    /** Sets no maxTimeMS, which would cover the whole cursor. Without a filter, each batch takes a bounded time. */
+    boolean visitDocuments(
+            StreamId streamId, Predicate<@Nullable Bytes> acceptsSentinel, Consumer<List<ScannedDocument>> visitor) {
+        if (!acceptsSentinel.test(SentinelCollection.readSentinel(session))) {
+            return false;
+        }
+        BsonDocument find = new BsonDocument("find", new BsonString(collection))
+                .append("readConcern", SentinelCollection.MAJORITY_READ)
+                .append("comment", new BsonString(streamId.toString()));
+        try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
+            while (!cursor.isExhausted()) {
+                visitor.accept(cursor.readBatch(new BsonDocument("batchSize", new BsonInt32(VISIT_BATCH_SIZE))).stream()
+                        .map(document -> new ScannedDocument(parseKey(document), document))
+                        .toList());
+            }
+        }
+        return true;
     }
 
     /**

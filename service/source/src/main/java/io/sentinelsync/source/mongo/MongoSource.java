@@ -43,7 +43,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -261,6 +263,15 @@ public final class MongoSource implements Source {
     public long countDocuments(String collection, long maxCount) {
         checkArgument(maxCount > 0, "maxCount=%s is not positive", maxCount);
         return runScan(collection, scanner -> scanner.countDocuments(maxCount));
+    }
+
+    @Override
+    public boolean visitDocuments(
+            StreamId streamId,
+            String collection,
+            Predicate<@Nullable Bytes> acceptsSentinel,
+            Consumer<List<Chunk.ScannedDocument>> visitor) {
+        return runScan(collection, scanner -> scanner.visitDocuments(streamId, acceptsSentinel, visitor));
     }
 
     @Override

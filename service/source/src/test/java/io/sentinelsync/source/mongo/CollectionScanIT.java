@@ -94,6 +94,26 @@ class CollectionScanIT extends MongoSourceFixture {
     }
 
     @Test
+    void visitsEveryDocumentOnlyAfterAnAcceptedSentinel() {
+        server.createCollection(database, "orders")
+                .insertMany(IntStream.range(0, 5000)
+                        .mapToObj(id -> new BsonDocument("_id", new BsonInt32(id)))
+                        .toList());
+        List<Chunk.ScannedDocument> visited = new ArrayList<>();
+
+        assertThat(source.visitDocuments(STREAM, "orders", sentinel -> false, visited::addAll))
+                .isFalse();
+        assertThat(source.visitDocuments(STREAM, "absent", sentinel -> true, visited::addAll))
+                .isTrue();
+        assertThat(source.visitDocuments(STREAM, "orders", sentinel -> true, visited::addAll))
+                .isTrue();
+
+        assertThat(visited.stream().map(Chunk.ScannedDocument::key).sorted().toList())
+                .isEqualTo(
+                        IntStream.range(0, 5000).mapToObj(id -> createKey(id)).toList());
+    }
+
+    @Test
     void continuesAfterReplyThatSizeLimitTruncated() {
         var text = new BsonString("x".repeat(6 << 20));
         server.createCollection(database, "orders")
