@@ -25,6 +25,9 @@ final class BucketPositions {
     static final class Bucket {
         private final int stream;
         private final long ownerKey;
+        /** If this is a resume marker, the name of the bucket whose download it describes. */
+        private @Nullable String markedName;
+
         private long afterOpId;
         private int checksum;
         private int expectedChecksum;
@@ -41,6 +44,10 @@ final class BucketPositions {
 
         int getStream() {
             return stream;
+        }
+
+        boolean isResumeMarker() {
+            return markedName != null;
         }
 
         long getOwnerKey() {
@@ -125,15 +132,24 @@ final class BucketPositions {
         for (Map.Entry<String, Integer> entry : checksums.entrySet()) {
             Bucket bucket = buckets.get(entry.getKey());
             if (bucket == null) {
-                bucket = new Bucket(BucketName.parse(
-                                RESUME_MARKER_SUFFIX.matcher(entry.getKey()).replaceFirst(""))
+                String baseName = RESUME_MARKER_SUFFIX.matcher(entry.getKey()).replaceFirst("");
+                bucket = new Bucket(BucketName.parse(baseName)
                         .filter(name -> name.stream() < streamCount)
                         .orElseThrow(() -> new ViolationException(
                                 Invariant.SLICE_ISOLATION,
                                 "The generated rules define no bucket named %s.".formatted(entry.getKey()))));
+                bucket.markedName = baseName.equals(entry.getKey()) ? null : baseName;
                 buckets.put(entry.getKey(), bucket);
             }
             bucket.expectedChecksum = entry.getValue();
+        }
+        for (Bucket bucket : buckets.values()) {
+            if (bucket.isResumeMarker() && !buckets.containsKey(bucket.markedName)) {
+                throw new ViolationException(
+                        Invariant.SLICE_ISOLATION,
+                        "checkpointId=%d lists a resume marker without its bucket %s."
+                                .formatted(checkpointId, bucket.markedName));
+            }
         }
     }
 
@@ -172,6 +188,12 @@ final class BucketPositions {
         List<BucketDelta> deltas = new ArrayList<>(buckets.size());
         for (Map.Entry<String, Bucket> entry : buckets.entrySet()) {
             Bucket bucket = entry.getValue();
+            if (bucket.isResumeMarker()) {
+                throw new ViolationException(
+                        Invariant.WHOLE_CHECKPOINTS,
+                        "checkpointId=%d was completed with the resume marker %s."
+                                .formatted(checkpointId, entry.getKey()));
+            }
             if (bucket.isChecksumKnown && bucket.checksum != bucket.expectedChecksum) {
                 throw new ViolationException(
                         Invariant.WHOLE_CHECKPOINTS,

@@ -133,6 +133,64 @@ class DefectDetectionTest {
     }
 
     @Test
+    void acceptsResumeMarkerThatIsRemovedBeforeCompletion() {
+        String marker = announceMarker();
+        sendMarkerOperation(marker, "MOVE");
+        sendDifference(List.of(), List.of(marker));
+        tablet.sendLine("checkpoint_complete", Map.of());
+
+        assertThat(tablet.violations).isEmpty();
+    }
+
+    @Test
+    void detectsResumeMarkerWithAnotherOperation() {
+        sendMarkerOperation(announceMarker(), "CLEAR");
+
+        assertThat(tablet.violations).containsExactly(Invariant.SLICE_ISOLATION);
+    }
+
+    @Test
+    void detectsResumeMarkerWithoutItsBucket() {
+        announceMarker();
+        sendDifference(List.of(), List.of(tablet.formatName(CheckedTablet.OWN_BUCKET)));
+
+        assertThat(tablet.violations).containsExactly(Invariant.SLICE_ISOLATION);
+    }
+
+    @Test
+    void detectsResumeMarkerInCompletedCheckpoint() {
+        announceMarker();
+        tablet.sendLine("checkpoint_complete", Map.of());
+
+        assertThat(tablet.violations).containsExactly(Invariant.WHOLE_CHECKPOINTS);
+    }
+
+    private String announceMarker() {
+        String marker = tablet.formatName(CheckedTablet.OWN_BUCKET) + "~01ab";
+        sendDifference(List.of(Map.of("bucket", marker, "checksum", 0)), List.of());
+        return marker;
+    }
+
+    private void sendMarkerOperation(String marker, String kind) {
+        tablet.sendLine(
+                "data", Map.of("bucket", marker, "data", List.of(Map.of("op_id", "1", "op", kind, "checksum", 0))));
+    }
+
+    private void sendDifference(List<Map<String, Object>> updatedBuckets, List<String> removedNames) {
+        tablet.sendLine(
+                "checkpoint_diff",
+                Map.of(
+                        "last_op_id",
+                        Long.toString(tablet.lastOpId + 1),
+                        "write_checkpoint",
+                        Long.toString(tablet.lastOpId + 1),
+                        "updated_buckets",
+                        updatedBuckets,
+                        "removed_buckets",
+                        removedNames));
+    }
+
+    @Test
     void detectsMissingRemoveAtNextChange() {
         tablet.writeDocument("orders", 0, 1);
         tablet.writeDocument("orders", 1, 0);
