@@ -127,7 +127,7 @@ class ScaleFailureIT extends FaultClusterFixture {
             long highestAnswer = Collections.max(answers.values());
             for (long checkpointId = 0; checkpointId < highestAnswer; ) {
                 Document bump = bumps.next().getFullDocument();
-                checkpointId = CheckpointIds.fromCounter(bump.getLong("counter"));
+                checkpointId = CheckpointIds.fromCounter(bump.getLong("counter") + bump.get("offset", 0L));
                 for (Document request : bump.getList("requests", Document.class)) {
                     carrierIds.put(
                             new RequestKey(request.getString("ruleSet"), request.getLong("userKey")), checkpointId);
