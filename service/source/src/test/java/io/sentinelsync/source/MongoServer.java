@@ -82,7 +82,7 @@ public final class MongoServer implements AutoCloseable {
         members.add(BsonDocument.parse(
                 "{_id: %d, host: '%s', priority: 0, votes: 0}".formatted(members.size(), secondary.getAddress())));
         // Otherwise a secondary may replicate from another one, and a test that pauses that one pauses both.
-        config.getDocument("settings").put("chainingAllowed", BsonBoolean.FALSE);
+        secondary.forceSyncSource(this);
         config.put("version", new BsonInt32(config.getNumber("version").intValue() + 1));
         client.getDatabase("admin").runCommand(new BsonDocument("replSetReconfig", config));
         secondary.waitUntilHelloHas("secondary");
@@ -149,6 +149,25 @@ public final class MongoServer implements AutoCloseable {
     /** Stops or resumes this secondary's replication. It keeps answering commands meanwhile. */
     public void setReplicationPaused(boolean isPaused) {
         runAdminCommand("{configureFailPoint: 'rsSyncApplyStop', mode: '%s'}".formatted(isPaused ? "alwaysOn" : "off"));
+    }
+
+    /** Makes this secondary replicate from {@code upstream} until the next call, and returns when it does. */
+    public void switchSyncSource(MongoServer upstream) {
+        forceSyncSource(upstream);
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            String current = runAdminCommand("{replSetGetStatus: 1}")
+                    .getString("syncSourceHost")
+                    .getValue();
+            if (!current.isEmpty() && !current.equals(upstream.getAddress())) {
+                runAdminCommand("{replSetSyncFrom: '%s'}".formatted(upstream.getAddress()));
+            }
+            return current.equals(upstream.getAddress());
+        });
+    }
+
+    private void forceSyncSource(MongoServer upstream) {
+        runAdminCommand("{configureFailPoint: 'forceSyncSourceCandidate', mode: 'alwaysOn', data: {hostAndPort: '%s'}}"
+                .formatted(upstream.getAddress()));
     }
 
     /** Returns whether this server has a change cursor of {@code streamId} on {@code database}. */

@@ -2,6 +2,7 @@ package io.sentinelsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.sentinel.CheckpointIds;
@@ -14,11 +15,19 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleavings that each broke a draft of the protocol. The checker verifies every entry while they run. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("listSeeds")
 class InterleavingTest extends ScenarioTestBase {
+    InterleavingTest(long seed) {
+        super(seed);
+    }
+
     @Test
     void rescansFinishedRangesWhenTokenIsLostAgainDuringResnapshot() {
         source.invalidateTokens();
@@ -76,16 +85,15 @@ class InterleavingTest extends ScenarioTestBase {
 
     @Test
     void raisesCheckpointsWhenSourceIsRestoredUnderIdleStream() {
-        ModelSource.Commit backup = source.getLastCommit();
-        source.deleteDocument(ORDERS, 3);
-        // The restore must undo more bumps than the readers request when they start a segment.
-        loop.runFor(Duration.ofMinutes(5));
+        restoreUnderIdleStream(Duration.ofMinutes(5));
 
-        restoreBackup(backup);
-
-        assertResnapshotsOnce(ReplicatorError.RESUME_MISMATCH);
         assertThat(simulation.metadata.getLatestEpoch().epoch()).isEqualTo(2);
-        assertThat(listNewOperations()).containsExactly("REMOVE owner0 3", "PUT owner0 3");
+    }
+
+    /** The bumps with which the readers start a segment can pass the undone counters, and then no repair is needed. */
+    @Test
+    void raisesCheckpointsWhenRestoreUndoesFewBumps() {
+        restoreUnderIdleStream(Duration.ofSeconds(30));
     }
 
     @ParameterizedTest
@@ -216,6 +224,23 @@ class InterleavingTest extends ScenarioTestBase {
         simulation.chunkDelay = Duration.ofMillis(500);
         simulation.runUntil(() -> stream.getProgress().state() == StreamState.RESNAPSHOTTING
                 && stream.getScanPlan().scannedDocumentCount() >= documentCount);
+    }
+
+    private void restoreUnderIdleStream(Duration backupAge) {
+        ModelSource.Commit backup = source.getLastCommit();
+        source.deleteDocument(ORDERS, 3);
+        loop.runFor(backupAge);
+        long undoneCheckpointId = stream.getProgress().checkpointId();
+
+        restoreBackup(backup);
+
+        assertResnapshotsOnce(ReplicatorError.RESUME_MISMATCH);
+        assertThat(listNewOperations()).containsExactly("REMOVE owner0 3", "PUT owner0 3");
+        assertThat(Iterables.getLast(listNewEntries().stream()
+                                .flatMap(entry -> entry.operations().stream())
+                                .toList())
+                        .opId())
+                .isGreaterThan(undoneCheckpointId);
     }
 
     private void restoreBackup(ModelSource.Commit backup) {

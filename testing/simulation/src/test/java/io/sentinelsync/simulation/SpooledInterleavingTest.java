@@ -6,7 +6,8 @@ import org.junit.jupiter.api.Test;
 
 /** The same interleavings with the stream on spools. */
 class SpooledInterleavingTest extends InterleavingTest {
-    SpooledInterleavingTest() {
+    SpooledInterleavingTest(long seed) {
+        super(seed);
         simulation.startSpools();
     }
 

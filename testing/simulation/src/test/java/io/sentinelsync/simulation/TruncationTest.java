@@ -38,6 +38,27 @@ class TruncationTest extends ScenarioTestBase {
         assertResnapshotsOnce(COLLECTION_REPLACED);
     }
 
+    /** No probe succeeds, as none reaches the omitted document in time if the collection is large. */
+    @Test
+    void removesDocumentThatOutOmittedBeforeNextCheckpointWithoutProbe() {
+        source.beforeProbe = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
+        };
+        source.truncateCollection(ORDERS);
+        IntStream.range(1, DOCUMENT_COUNT).forEach(id -> source.putDocument(ORDERS, id, FIRST_OWNER, false));
+
+        simulation.awaitConvergence();
+        loop.runFor(Duration.ofSeconds(20));
+
+        assertThat(stream.getProgress().resnapshotCount()).isOne();
+        assertThat(stream.events)
+                .map(Reason::code)
+                .containsExactly(
+                        COLLECTION_REPLACED.name(),
+                        ReplicatorError.SNAPSHOT_COMPLETED.name(),
+                        ReplicatorError.KEY_PROBE_FAILING.name());
+    }
+
     @Test
     void continuesSearchAfterEachChangeOfLeader() {
         rewriteOrdersWithout(DOCUMENT_COUNT - 1);

@@ -62,6 +62,13 @@ public final class ModelSyncClient {
         storedBuckets.put(name, new StoredBucket());
     }
 
+    /** Deletes the buckets whose checksums differ from the announced ones, and returns whether there were any. */
+    public boolean deleteInvalidBuckets() {
+        return storedBuckets
+                .entrySet()
+                .removeIf(bucket -> bucket.getValue().checksum != announcedChecksums.get(bucket.getKey()));
+    }
+
     /** Starts a connection and returns its request body. */
     public String createRequest() {
         hasAnnouncement = false;

@@ -96,6 +96,41 @@ class SecondaryCursorIT extends MongoSourceFixture {
     }
 
     @Test
+    void movesBothReadersToPrimaryWhenUpstreamOfChainedSecondaryStalls() {
+        MongoServer upstream = SECONDARIES.get(0);
+        MongoServer chained = SECONDARIES.get(1);
+        chained.switchSyncSource(upstream);
+        ResumeToken start = writeFirstSentinel();
+        List<StreamId> readerIds = List.of(new StreamId(0x20), new StreamId(0x21));
+        try (ReopeningReader first = createReader(readerIds.get(0), 0, start);
+                ReopeningReader second = createReader(readerIds.get(1), 1, start)) {
+            readNewBump(first, second);
+
+            upstream.setReplicationPaused(true);
+            // A batch that was already being applied still completes.
+            readNewBump(first, second);
+            readNewBump(first, second);
+
+            assertThat(readerIds).allMatch(readerId -> server.hasCursor(database, readerId));
+
+            upstream.setReplicationPaused(false);
+            pollInSameThread().until(() -> {
+                first.fetchCounter();
+                second.fetchCounter();
+                return SECONDARIES.stream()
+                        .allMatch(member ->
+                                readerIds.stream().anyMatch(readerId -> member.hasCursor(database, readerId)));
+            });
+            readNewBump(first, second);
+
+            assertThat(first.counters).containsExactly(2L, 3L, 4L, 5L).isEqualTo(second.counters);
+        } finally {
+            upstream.setReplicationPaused(false);
+            chained.switchSyncSource(server);
+        }
+    }
+
+    @Test
     void triesPrimaryAfterBothSecondariesFail() {
         ResumeToken start = writeFirstSentinel();
         String failPoint = "{configureFailPoint: 'failCommand', mode: '%s', data: {appName: 'sentinel-sync',"

@@ -40,6 +40,7 @@ final class RecordingClient implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor();
     private final CompletableFuture<Void> syncLoop;
     private volatile InputStream body = InputStream.nullInputStream();
+    private volatile boolean allowsChecksumFailure;
 
     RecordingClient(HttpClient client, Supplier<HttpRequest.Builder> requestFactory) {
         syncLoop = CompletableFuture.runAsync(() -> runSyncLoop(client, requestFactory), thread);
@@ -64,6 +65,11 @@ final class RecordingClient implements AutoCloseable {
                                 .findFirst(),
                         Optional::isPresent)
                 .orElseThrow();
+    }
+
+    /** Makes the client handle one checksum failure as the SDKs do: it deletes those buckets and reconnects. */
+    void allowChecksumFailure() {
+        allowsChecksumFailure = true;
     }
 
     @Override
@@ -103,7 +109,12 @@ final class RecordingClient implements AutoCloseable {
         for (int next = input.read(); next >= 0; next = input.read()) {
             line.write(next);
             if (next == '\n') {
-                if (model.receiveLine(Json.decode(Bytes.wrap(line.toByteArray()), JsonNode.class))) {
+                JsonNode message = Json.decode(Bytes.wrap(line.toByteArray()), JsonNode.class);
+                if (allowsChecksumFailure && message.has("checkpoint_complete") && model.deleteInvalidBuckets()) {
+                    allowsChecksumFailure = false;
+                    return;
+                }
+                if (model.receiveLine(message)) {
                     checkpoints.add(
                             new Checkpoint(model.getCheckpointId(), model.getRows(), model.getOperationCount()));
                 }

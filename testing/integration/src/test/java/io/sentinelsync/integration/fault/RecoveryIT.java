@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts after which a stream's log may lack a suffix. Three nodes hold data, and clients use a fourth. */
 class RecoveryIT extends FaultClusterFixture {
@@ -87,8 +89,10 @@ class RecoveryIT extends FaultClusterFixture {
         cluster.waitUntilServing(TIMEOUT);
     }
 
-    @Test
-    void confirmsEditsThroughGatewayThatOutlivedRestoreOfAllMembers(@TempDir Path backups) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmsEditsThroughGatewayThatOutlivedRestoreOfAllMembers(boolean changesRows, @TempDir Path backups)
+            throws IOException {
         List<NodeId> members = listNodes().subList(0, GATEWAY_INDEX);
         members.forEach(cluster::killNode);
         for (NodeId member : members) {
@@ -104,15 +108,21 @@ class RecoveryIT extends FaultClusterFixture {
                 requestAnswer(RULE_SET, "user-" + count).join();
             }
         }
-        // The restore loses this change in place, which the gateway has compiled. It changes no row, so the client's
-        // history stays valid.
-        cluster.getAdmin().deployRules(RULE_SET, RULES.replace("  notes:", "  renamed:"), Map.of());
+        // The restore loses this change in place, which the gateway has compiled.
+        String lostRules = changesRows
+                ? RULES.replace("content FROM", "content, owner FROM")
+                : RULES.replace("  notes:", "  renamed:");
+        cluster.getAdmin().deployRules(RULE_SET, lostRules, Map.of());
         waitForStream(stream -> stream.path("version").asInt() == 2);
         Checkpoint last = confirmEdit();
         members.forEach(cluster::killNode);
         for (NodeId member : members) {
             Directories.deleteIfExists(cluster.getDataDirectory(member));
             DiskFaults.copyDirectory(backups.resolve(member.value()), cluster.getDataDirectory(member));
+        }
+        if (changesRows) {
+            // The client has operations that the restored log lacks, and only the checksum can remove them.
+            syncClient.allowChecksumFailure();
         }
         startNodes(members);
         assertThat(confirmEdit().id()).isGreaterThan(last.id());
