@@ -180,6 +180,27 @@ class IngestLivenessTest extends ScenarioTestBase {
         assertThat(spools.subList(0, 2)).allMatch(spool -> spool.getStatus().soleCounterCount() == 0);
     }
 
+    /** The leaving spool hears its successors, which have nothing to copy from each other. */
+    @Test
+    void keepsLeavingSpoolUntilSuccessorsHaveReachedIt() {
+        recordOnlyOnThirdSpool();
+        ModelSpool leaving = spools.get(2);
+        List<ModelSpool> successors = spools.subList(0, 2);
+        leaving.refusesHeartbeats = true;
+        leaving.refusesCopies = true;
+        successors.forEach(ModelSpool::startSpool);
+        writeFor(Duration.ofSeconds(10));
+        assertThat(leaving.isReplacedBy(successors)).isFalse();
+
+        leaving.refusesHeartbeats = false;
+        leaving.refusesCopies = false;
+        simulation.runUntil(() -> leaving.isReplacedBy(successors));
+        leaving.crashSpool();
+        stream.electLeader();
+
+        assertAppliedEveryWriteOnce();
+    }
+
     @Test
     void keepsSegmentsWhileEveryReadFails() {
         stream.getLeader().crashLeader();

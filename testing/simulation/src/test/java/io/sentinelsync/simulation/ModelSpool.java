@@ -54,6 +54,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     boolean hasFailed;
     boolean refusesReads;
     boolean refusesCopies;
+    boolean refusesHeartbeats;
     Duration readDelay = Duration.ZERO;
     private Duration lag = Duration.ZERO;
 
@@ -104,6 +105,10 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
         return node.handOverEvents();
     }
 
+    boolean isReplacedBy(List<ModelSpool> successors) {
+        return node.isReplacedBy(successors.stream().map(spool -> spool.id).toList());
+    }
+
     /** Makes the spool's present and future cursors deliver each event only after {@code newLag}. */
     void setLag(Duration newLag) {
         lag = newLag;
@@ -142,6 +147,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     <Q, R> CompletableFuture<R> handleRequest(RpcMethod<Q, R> method, Q request) {
         if (process.isCrashed()
                 || (refusesReads && request instanceof ReadRequest)
+                || (refusesHeartbeats && method.name().equals("ingest.getState"))
                 || (refusesCopies && request instanceof SpoolMethods.OfferRequest)) {
             return failedFuture(new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was refused."));
         }

@@ -52,7 +52,7 @@ final class SegmentCopier {
         this.environment = environment;
     }
 
-    /** Returns whether the last round found no gap below the segments that are being recorded. */
+    /** Returns whether the last round reached every other spool and found no gap below the segments that are being recorded. */
     boolean hasCopiedAll() {
         return hasCopiedAll;
     }
@@ -61,9 +61,10 @@ final class SegmentCopier {
     CompletableFuture<?> copySegments(long first, long end) {
         firstCounter = Math.max(first, spool.getEvictedCounter());
         endCounter = end;
-        hasMoreToCopy = false;
-        return runInTurn(peers.listPeers(), peer -> copyFromPeer(peer.node()))
-                .thenRun(() -> hasCopiedAll = !hasMoreToCopy);
+        List<SpoolPeers.Peer> reachable = peers.listPeers();
+        // A spool that does not answer may hold the only copy of a counter.
+        hasMoreToCopy = reachable.size() < peers.listOtherSpools().size();
+        return runInTurn(reachable, peer -> copyFromPeer(peer.node())).thenRun(() -> hasCopiedAll = !hasMoreToCopy);
     }
 
     CompletableFuture<Offer> offerSegments(OfferRequest request) {

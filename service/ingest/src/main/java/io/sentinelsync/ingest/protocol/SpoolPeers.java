@@ -118,7 +118,7 @@ final class SpoolPeers {
         peers.put(node, new Peer(node, state, environment.getNanos()));
     }
 
-    private List<NodeId> listOtherSpools() {
+    List<NodeId> listOtherSpools() {
         return environment.listSpools().stream()
                 .filter(node -> !node.equals(nodeId))
                 .toList();
