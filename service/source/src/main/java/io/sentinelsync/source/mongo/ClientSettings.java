@@ -9,6 +9,7 @@ import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.ReadPreference;
+import com.mongodb.TaggableReadPreference;
 import com.mongodb.spi.dns.DnsClient;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -35,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 final class ClientSettings {
     private static final String APPLICATION_NAME = "sentinel-sync";
     private static final long MIN_HEARTBEAT_MILLIS = 50;
+    private static final long MIN_STALENESS_MILLIS = 90_000;
+
+    /** An idle primary writes a no-op this often, so staleness cannot be measured more exactly. */
+    private static final long IDLE_WRITE_PERIOD_MILLIS = 10_000;
 
     /** The Java driver ignores this standard option. */
     private static final Pattern CA_FILE_OPTION = compileOption("tlsCAFile");
@@ -96,7 +101,23 @@ final class ClientSettings {
             SSLContext context = createTlsContext(Path.of(URLDecoder.decode(caFile.group(1), UTF_8)));
             builder.applyToSslSettings(tls -> tls.enabled(true).context(context));
         }
-        return builder.build();
+        MongoClientSettings driverSettings = builder.build();
+        checkMaxStaleness(driverSettings);
+        return driverSettings;
+    }
+
+    /** The driver applies this limit only when it selects a member of a replica set, which would fail every reader. */
+    private static void checkMaxStaleness(MongoClientSettings settings) {
+        Long maxStalenessMillis = settings.getReadPreference() instanceof TaggableReadPreference preference
+                ? preference.getMaxStaleness(MILLISECONDS)
+                : null;
+        long minMillis = Math.max(
+                MIN_STALENESS_MILLIS,
+                settings.getServerSettings().getHeartbeatFrequency(MILLISECONDS) + IDLE_WRITE_PERIOD_MILLIS);
+        if (maxStalenessMillis != null && maxStalenessMillis < minMillis) {
+            throw new IllegalArgumentException("maxStalenessSeconds=%d is below the minimum of %d ms"
+                    .formatted(maxStalenessMillis / 1000, minMillis));
+        }
     }
 
     /** Omits the driver's exception, whose message can quote any part of the URI. */

@@ -2,6 +2,8 @@ package io.sentinelsync.source.mongo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceSettings;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,28 @@ class UriOptionsIT extends MongoSourceFixture {
     void refusesOptionThatDriverRejects(String option) {
         assertFailsWith(
                 SourceError.SOURCE_SETTINGS_INVALID, "option", () -> MongoSource.connect(createSettings(option)));
+    }
+
+    /** The driver checks this option only when it selects a member for a reader. */
+    @ParameterizedTest
+    @ValueSource(strings = {"30", "89", "100&heartbeatFrequencyMS=91000"})
+    void refusesMaxStalenessBelowDriverMinimum(String value) {
+        assertFailsWith(
+                SourceError.SOURCE_SETTINGS_INVALID,
+                "maxStalenessSeconds",
+                () -> MongoSource.connect(createSettings("readPreference=nearest&maxStalenessSeconds=" + value)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "90", "100&heartbeatFrequencyMS=90000"})
+    void opensSharedCursorWithValidMaxStaleness(String value) {
+        try (MongoSource configured =
+                        MongoSource.connect(createSettings("readPreference=nearest&maxStalenessSeconds=" + value));
+                ChangeCursor cursor = configured.openSharedCursor(STREAM, 0, FILTER, null)) {
+            configured.replaceSentinel(null, createSentinel(1, 1));
+
+            assertThat(fetchEvents(cursor, 1)).hasOnlyElementsOfType(ChangeEvent.SentinelChange.class);
+        }
     }
 
     private SourceSettings createSettings(String option) {
