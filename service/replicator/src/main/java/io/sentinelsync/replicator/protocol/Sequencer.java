@@ -21,10 +21,13 @@ import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns documents and sentinel events, in source order, into operations, checkpoints and the next log entry. */
@@ -95,16 +98,20 @@ final class Sequencer {
         return previous != null;
     }
 
-    /** Applies a scan's result: only the rows that differ from the {@code previous} record become operations. */
+    /**
+     * Applies a scan's result: the rows that differ from the {@code previous} record become operations. So do all versions
+     * of a row that differs between buckets, because a client shows the version of the latest operation.
+     */
     void applyDifference(Bytes indexKey, @Nullable Bytes previous, @Nullable Bytes current, List<Row> rows) {
         documentOpId = getNextOpId();
         if (previous == null) {
             rows.forEach(this::addPut);
         } else {
             Map<RowLocation, Long> lostRows = IndexRecords.decodeRows(previous);
+            Set<Bytes> conflictingKeys = findConflictingRowKeys(rows);
             for (Row row : rows) {
                 Long previousHash = lostRows.remove(new RowLocation(row.bucket(), row.rowKey()));
-                if (previousHash == null || previousHash != row.hash()) {
+                if (previousHash == null || previousHash != row.hash() || conflictingKeys.contains(row.rowKey())) {
                     addPut(row);
                 }
             }
@@ -281,6 +288,18 @@ final class Sequencer {
             addIndexChange(new IndexChange(IndexKeys.toRejectionKey(indexKey), isRejected ? current : null));
             rejectedDocumentCount += (isRejected ? 1 : 0) - (wasRejected ? 1 : 0);
         }
+    }
+
+    private static Set<Bytes> findConflictingRowKeys(List<Row> rows) {
+        Map<Bytes, Long> firstHashes = new HashMap<>();
+        Set<Bytes> conflictingKeys = new HashSet<>();
+        for (Row row : rows) {
+            Long firstHash = firstHashes.putIfAbsent(row.rowKey(), row.hash());
+            if (firstHash != null && firstHash != row.hash()) {
+                conflictingKeys.add(row.rowKey());
+            }
+        }
+        return conflictingKeys;
     }
 
     private void addPut(Row row) {

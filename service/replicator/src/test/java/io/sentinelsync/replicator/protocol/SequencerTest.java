@@ -2,6 +2,7 @@ package io.sentinelsync.replicator.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.IndexOverlay;
@@ -120,6 +121,38 @@ class SequencerTest {
         assertThat(gate.admitCheckpoint(LIFTED_FENCE)).isTrue();
     }
 
+    /** A client that has both buckets shows the row of the later operation. */
+    @Test
+    void keepsPrecedenceOfBucketsThatGiveOneRowDifferentColumns() {
+        Row detail = createRow("detail", "all columns");
+        List<Row> previous = List.of(createRow("list", "title"), detail);
+        List<Row> current = List.of(createRow("list", "title and date"), detail);
+
+        assertThat(listResentBuckets(previous, current)).containsExactly("list", "detail");
+        assertThat(listResentBuckets(Lists.reverse(current), current)).containsExactly("list", "detail");
+    }
+
+    @Test
+    void resendsNoUnchangedRowWhenAnotherBucketGainsIt() {
+        Row row = createRow("first", "content");
+
+        assertThat(listResentBuckets(List.of(row), List.of(createRow("second", "content"), row)))
+                .containsExactly("second");
+    }
+
+    private List<String> listResentBuckets(List<Row> previous, List<Row> current) {
+        sequencer.applyDifference(
+                Bytes.fromUtf8("key"), IndexRecords.encodeRows(previous), IndexRecords.encodeRows(current), current);
+        return sequencer.finishEntry(0, null).operations().stream()
+                .map(Operation::bucket)
+                .toList();
+    }
+
+    private static Row createRow(String bucket, String content) {
+        Bytes data = Bytes.fromUtf8(content);
+        return new Row(bucket, Bytes.fromUtf8("key"), data, data.computeHash());
+    }
+
     /** The gate of a new leader requires a check although the previous leader has lifted the fence. */
     private DataLossGate passDataLossCheck(long spareDocumentCount) {
         var gate = new DataLossGate(sequencer);
@@ -140,12 +173,9 @@ class SequencerTest {
     }
 
     private static EvaluatedDocument createDocument(String content, String... buckets) {
-        Bytes key = Bytes.fromUtf8("key");
-        Bytes data = Bytes.fromUtf8(content);
-        List<Row> rows = Stream.of(buckets)
-                .map(bucket -> new Row(bucket, key, data, data.computeHash()))
-                .toList();
-        return new EvaluatedDocument("orders", key, rows, IndexRecords.encodeRows(rows), 1);
+        List<Row> rows =
+                Stream.of(buckets).map(bucket -> createRow(bucket, content)).toList();
+        return new EvaluatedDocument("orders", Bytes.fromUtf8("key"), rows, IndexRecords.encodeRows(rows), 1);
     }
 
     private List<ObservedRequest> takeAnswers() {
