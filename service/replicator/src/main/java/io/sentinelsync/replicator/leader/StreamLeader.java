@@ -22,6 +22,7 @@ import io.sentinelsync.raft.RaftError;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamStateMachine;
 import io.sentinelsync.replicator.protocol.KeyProbe;
@@ -103,6 +104,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
             StreamSource source,
             ReplicatedLog log,
             StreamStateMachine stateMachine,
+            AppliedState initialState,
             IndexReader index,
             ScheduledExecutorService executor) {
         this.context = context;
@@ -124,13 +126,13 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
                 stream.ruleSet(),
                 context.settings(),
                 updateShare(),
-                stateMachine.getState(),
+                initialState,
                 index,
                 random,
                 this,
                 System.nanoTime());
         int revision = source.getStreamRules().revision();
-        if (revision != stateMachine.getState().progress().rules().applied()) {
+        if (revision != initialState.progress().rules().applied()) {
             protocol.replaceUnknownRules(revision, System.nanoTime());
         }
         Future<?> timer = PeriodicTasks.scheduleTask(

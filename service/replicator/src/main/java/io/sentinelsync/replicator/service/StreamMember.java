@@ -154,12 +154,14 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     StreamLeader createLeader(ReplicatedLog openLog) {
-        return new StreamLeader(context, stream, createSource(openLog), openLog, stateMachine, index, executor);
+        // An entry of the previous leader can commit at any time, so the rules and the protocol use one state.
+        AppliedState state = getState();
+        StreamSource source = createSource(openLog, state.progress().rules().applied());
+        return new StreamLeader(context, stream, source, openLog, stateMachine, state, index, executor);
     }
 
     /** Uses the rules that the log names or, if the metadata has dropped those, the oldest later ones. */
-    private StreamSource createSource(ReplicatedLog openLog) {
-        int revision = getState().progress().rules().applied();
+    private StreamSource createSource(ReplicatedLog openLog, int revision) {
         MetadataKey<StreamRecord> key = StreamRecord.TABLE.getKey(stream.id());
         Metadata metadata = context.cluster().metadata();
         StreamRecord local = metadata.getView().get(key).orElse(stream);
