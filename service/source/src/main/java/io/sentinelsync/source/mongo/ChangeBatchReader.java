@@ -1,9 +1,8 @@
 package io.sentinelsync.source.mongo;
 
+import static io.sentinelsync.source.mongo.QueryFutures.awaitResult;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
@@ -15,10 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -213,17 +210,6 @@ final class ChangeBatchReader implements RawEventReader {
             return CompletableFuture.supplyAsync(command, executor);
         } catch (RejectedExecutionException e) {
             throw DriverErrors.createClosedError(e);
-        }
-    }
-
-    private static <T> Optional<T> awaitResult(CompletableFuture<T> future, Duration timeout) {
-        try {
-            return Optional.ofNullable(Uninterruptibles.getUninterruptibly(future, timeout));
-        } catch (TimeoutException e) {
-            return Optional.empty();
-        } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
-            throw new IllegalStateException(e);
         }
     }
 

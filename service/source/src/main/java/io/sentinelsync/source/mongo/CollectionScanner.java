@@ -1,6 +1,7 @@
 package io.sentinelsync.source.mongo;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
@@ -98,9 +99,10 @@ final class CollectionScanner {
         return queried.stream().filter(key -> !present.contains(key)).toList();
     }
 
-    /** Returns whether the collection holds one of {@code documents}, with exactly its fields. */
-    boolean containsAnyDocument(Collection<Bytes> documents) {
-        Map<DocumentKey, Bytes> byKey = Maps.uniqueIndex(documents, CollectionScanner::parseKey);
+    /** Returns those of {@code documents} that the collection holds with exactly their fields. */
+    List<Bytes> findDocuments(Collection<Bytes> documents) {
+        Multimap<DocumentKey, Bytes> byKey = Multimaps.index(documents, CollectionScanner::parseKey);
+        List<Bytes> found = new ArrayList<>();
         var ids = new BsonArray(
                 byKey.keySet().stream().map(DocumentKey::toBsonValue).toList());
         BsonDocument find =
@@ -108,14 +110,15 @@ final class CollectionScanner {
         try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
             while (!cursor.isExhausted()) {
                 for (Bytes stored : cursor.readBatch(new BsonDocument())) {
-                    Bytes expected = byKey.get(parseKey(stored));
-                    if (expected != null && RawBson.wrapDocument(stored).equals(RawBson.wrapDocument(expected))) {
-                        return true;
+                    for (Bytes expected : byKey.get(parseKey(stored))) {
+                        if (RawBson.wrapDocument(stored).equals(RawBson.wrapDocument(expected))) {
+                            found.add(expected);
+                        }
                     }
                 }
             }
-            return false;
         }
+        return found;
     }
 
     List<KeyRange> splitKeyRanges(int maxRangeCount) {

@@ -16,7 +16,11 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonNumber;
@@ -38,12 +42,20 @@ final class MongoChangeCursor implements ChangeCursor {
     private final CursorHistory history;
     private final long counterAtOpen;
     private final MemberMonitor member;
+    private final Executor queryExecutor;
     private final Executor cleaner;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** A failed getMore may have consumed a batch, so every later fetch repeats the failure instead of skipping it. */
     @GuardedBy("this")
     private @Nullable SourceException failure;
+
+    /**
+     * The last batch, while {@link #renames} runs its queries on another thread. Each has a timeout, but together they can outlast
+     * the caller's, and a new cursor would repeat them all. Fetches are empty and count as advancing until they end.
+     */
+    @GuardedBy("this")
+    private @Nullable Future<List<ChangeEvent>> pendingEvents;
 
     MongoChangeCursor(
             RawEventReader reader,
@@ -53,6 +65,7 @@ final class MongoChangeCursor implements ChangeCursor {
             @Nullable RenameDetector renames,
             CursorHistory history,
             MemberMonitor member,
+            Executor queryExecutor,
             Executor cleaner) {
         this.reader = reader;
         this.dialect = dialect;
@@ -63,6 +76,7 @@ final class MongoChangeCursor implements ChangeCursor {
         this.history = history;
         counterAtOpen = history.lastCounter().get();
         this.member = member;
+        this.queryExecutor = queryExecutor;
         this.cleaner = cleaner;
     }
 
@@ -72,12 +86,17 @@ final class MongoChangeCursor implements ChangeCursor {
 
     @Override
     public synchronized List<ChangeEvent> fetchBatch(long targetBytes) {
-        if (failure != null) {
+        if (failure != null && pendingEvents == null) {
             throw failure;
         }
         try {
-            return parseBatch(readBatch(targetBytes));
+            List<ChangeEvent> events = pendingEvents == null
+                    ? resolveEvents(parseBatch(readBatch(targetBytes)))
+                    : awaitEvents(pendingEvents);
+            recordSentinels(events);
+            return events;
         } catch (SourceException e) {
+            pendingEvents = null;
             failure = member.translateError(e, false);
             throw failure;
         }
@@ -85,7 +104,7 @@ final class MongoChangeCursor implements ChangeCursor {
 
     @Override
     public synchronized boolean hasAdvanced() {
-        return reader.hasAdvanced();
+        return pendingEvents != null || reader.hasAdvanced();
     }
 
     @Override
@@ -156,8 +175,38 @@ final class MongoChangeCursor implements ChangeCursor {
                 break;
             }
         }
-        List<ChangeEvent> resolved = renames == null ? events : renames.resolveEvents(events);
-        for (ChangeEvent event : resolved) {
+        return events;
+    }
+
+    @GuardedBy("this")
+    private List<ChangeEvent> resolveEvents(List<ChangeEvent> events) {
+        RenameDetector detector = renames;
+        if (detector == null) {
+            return events;
+        }
+        if (!detector.needsQueries(events)) {
+            return detector.resolveEvents(events);
+        }
+        try {
+            return awaitEvents(CompletableFuture.supplyAsync(() -> detector.resolveEvents(events), queryExecutor));
+        } catch (RejectedExecutionException e) {
+            throw DriverErrors.createClosedError(e);
+        }
+    }
+
+    @GuardedBy("this")
+    private List<ChangeEvent> awaitEvents(Future<List<ChangeEvent>> future) {
+        pendingEvents = future;
+        Optional<List<ChangeEvent>> events =
+                QueryFutures.awaitResult(future, history.timeout().getAwaitTime());
+        if (events.isPresent()) {
+            pendingEvents = null;
+        }
+        return events.orElse(List.of());
+    }
+
+    private void recordSentinels(List<ChangeEvent> events) {
+        for (ChangeEvent event : events) {
             if (event instanceof SentinelChange sentinel
                     && sentinel.document() != null
                     && RawBson.wrapDocument(sentinel.document()).get(SentinelStore.COUNTER_FIELD)
@@ -165,7 +214,6 @@ final class MongoChangeCursor implements ChangeCursor {
                 recordSentinel(counter.longValue());
             }
         }
-        return resolved;
     }
 
     private void recordSentinel(long counter) {

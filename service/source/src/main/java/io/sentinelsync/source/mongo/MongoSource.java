@@ -3,11 +3,9 @@ package io.sentinelsync.source.mongo;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
@@ -38,7 +36,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -64,7 +61,7 @@ public final class MongoSource implements Source {
     private final ExecutorService cursorExecutor =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("source-cursor-%d"));
 
-    /** Runs the key queries of all catalog checks, which a confirmation waits for. Its size limits their load on the source. */
+    /** Runs the key queries of all catalog checks and rename detectors, which a confirmation waits for. Its size limits their load on the source. */
     private final ExecutorService keyExecutor =
             Executors.newFixedThreadPool(MAX_KEY_QUERY_COUNT, DaemonThreads.createFactory("source-key-%d"));
 
@@ -159,7 +156,7 @@ public final class MongoSource implements Source {
             RenameDetector renames = dialect == SourceDialect.DOCUMENTDB
                     ? new RenameDetector(
                             filter,
-                            new RenameQueries(clients, history.timeout(), server),
+                            new RenameQueries(clients, history.timeout(), server, keyExecutor),
                             history.excludedNames().getAndSet(Set.of()))
                     : null;
             RawEventReader reader = new ChangeBatchReader(clients, session, dialect, history, cursorExecutor);
@@ -180,6 +177,7 @@ public final class MongoSource implements Source {
                     renames,
                     history,
                     new MemberMonitor(history.selector(), session),
+                    cursorExecutor,
                     this::scheduleCleanup);
         } catch (RuntimeException e) {
             session.close();
@@ -212,7 +210,7 @@ public final class MongoSource implements Source {
                 CollectionListing listing = readListing(session, sentinelDocument, filter);
                 return new CatalogCheck(
                         listing,
-                        Set.copyOf(Maps.filterValues(queries, MongoSource::awaitQuery)
+                        Set.copyOf(Maps.filterValues(queries, QueryFutures::awaitResult)
                                 .keySet()));
             } catch (RejectedExecutionException e) {
                 throw DriverErrors.createClosedError(e);
@@ -227,15 +225,6 @@ public final class MongoSource implements Source {
             return !new CollectionScanner(session, createCatalog(session), collection, checkTimeout.getTimeout())
                     .findMissingKeys(List.of(key))
                     .isEmpty();
-        }
-    }
-
-    private static boolean awaitQuery(Future<Boolean> query) {
-        try {
-            return requireNonNull(Uninterruptibles.getUninterruptibly(query));
-        } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
-            throw new IllegalStateException(e);
         }
     }
 

@@ -1,12 +1,20 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import java.util.ArrayList;
@@ -24,9 +32,12 @@ import java.util.TreeSet;
  * its name back, no listing shows a difference. One cursor uses it, and excludes only the unselected collections that existed
  * when it opened. Not thread-safe.
  *
- * <p>Any other unselected name that still exists is a selected collection if it has that collection's identity. One that no
+ * <p>Any other name that still exists is a selected collection if it has that collection's identity. One that no
  * longer exists was a selected collection if that collection now holds a document exactly as written there. A document that
  * differs has a later event.
+ *
+ * <p>A collection that has another name is reported at its first write, and again once that name changes. A report for each
+ * write would restart its scan forever after a permanent rename.
  */
 final class RenameDetector {
     /** Selects every collection except the sentinel's and the system's. */
@@ -38,6 +49,9 @@ final class RenameDetector {
     /** After this much, a reopen that excludes the new collections costs less than their further events. */
     static final long MAX_DISCARDED_BYTES = 16 << 20;
 
+    /** After this many listings that show a collection under another name, a reopen treats that name as permanent. */
+    static final int MAX_RENAMED_LISTING_COUNT = 1000;
+
     /** The size of an event without its document. */
     private static final int EVENT_OVERHEAD_BYTES = 200;
 
@@ -46,20 +60,25 @@ final class RenameDetector {
         /** Returns the identity of each collection by name, which can be empty. */
         Map<String, String> listIdentities();
 
-        boolean containsAnyDocument(String collection, Collection<Bytes> documents);
+        /** Returns those of {@code collections} that hold each of {@code documents} with exactly its fields. */
+        Multimap<Bytes, String> findDocuments(Set<String> collections, Set<Bytes> documents);
     }
 
     private final CollectionFilter filter;
     private final Database database;
 
-    /** The last name of each collection that a listing has shown with a selected name, by identity. */
-    private final Map<String, String> selectedNames = new HashMap<>();
+    /** The selected names under which listings have shown each collection, by identity. */
+    private final SetMultimap<String, String> selectedNames = HashMultimap.create();
+
+    /** The identity of each reported collection that still had the name of its writes in the last listing, by that name. */
+    private final Map<String, String> renamedIdentities = new HashMap<>();
 
     /** The selected and unselected names whose events need no further check. */
     private final Set<String> resolvedNames = new HashSet<>();
 
     private final Multiset<String> comparedCounts = HashMultiset.create();
     private long discardedBytes;
+    private int renamedListingCount;
 
     /** Lists the collections. {@code excludedNames} are those that the previous cursor has resolved. */
     RenameDetector(CollectionFilter filter, Database database, Set<String> excludedNames) {
@@ -77,23 +96,38 @@ final class RenameDetector {
     }
 
     boolean isReopenDue() {
-        return discardedBytes >= MAX_DISCARDED_BYTES;
+        return discardedBytes >= MAX_DISCARDED_BYTES || renamedListingCount >= MAX_RENAMED_LISTING_COUNT;
     }
 
-    /** Omits the events of unselected names, but replaces one with a discontinuity if it belongs to a selected collection. */
+    /** Returns whether {@link #resolveEvents} queries the database for {@code events}. */
+    boolean needsQueries(List<ChangeEvent> events) {
+        return events.stream()
+                .anyMatch(event -> event instanceof DocumentChange change
+                        ? !resolvedNames.contains(change.collection())
+                        : event instanceof SentinelChange && !renamedIdentities.isEmpty());
+    }
+
+    /** Omits the events of unselected names, and adds a discontinuity for the selected collections written under another name. */
     List<ChangeEvent> resolveEvents(List<ChangeEvent> events) {
-        Map<String, List<String>> renamedCollections = findRenamedCollections(events);
         List<ChangeEvent> resolved = new ArrayList<>(events.size());
+        Multimap<String, String> renamedCollections = TreeMultimap.create();
+        if (needsQueries(events)) {
+            Map<String, String> identities = listIdentities();
+            removeEndedRenames(identities)
+                    .asMap()
+                    .forEach((name, collections) -> resolved.add(createDiscontinuity(name, collections)));
+            renamedCollections.putAll(findRenamedCollections(events, identities));
+            renamedListingCount = renamedIdentities.isEmpty() ? 0 : renamedListingCount + 1;
+        }
         for (ChangeEvent event : events) {
-            if (event instanceof DocumentChange change && !filter.matchesCollection(change.collection())) {
-                List<String> collections = renamedCollections.remove(change.collection());
-                if (collections != null && !collections.isEmpty()) {
-                    resolved.add(new Discontinuity(
-                            "The source wrote to collections=%s under the name %s."
-                                    .formatted(collections, change.collection()),
-                            collections));
+            if (event instanceof DocumentChange change) {
+                String name = change.collection();
+                if (renamedCollections.containsKey(name)) {
+                    resolved.add(createDiscontinuity(name, renamedCollections.removeAll(name)));
                 }
-                if (resolvedNames.contains(change.collection())) {
+                if (filter.matchesCollection(name)) {
+                    resolved.add(change);
+                } else if (resolvedNames.contains(name) || renamedIdentities.containsKey(name)) {
                     Bytes document = change.document();
                     discardedBytes += EVENT_OVERHEAD_BYTES + (document == null ? 0 : document.length());
                 }
@@ -104,49 +138,77 @@ final class RenameDetector {
         return resolved;
     }
 
-    /** Returns the selected collections that each unresolved, unselected name of {@code events} has denoted. */
-    private Map<String, List<String>> findRenamedCollections(List<ChangeEvent> events) {
-        Map<String, List<DocumentChange>> changesByName = new HashMap<>();
-        for (ChangeEvent event : events) {
-            if (event instanceof DocumentChange change && !resolvedNames.contains(change.collection())) {
-                changesByName
-                        .computeIfAbsent(change.collection(), name -> new ArrayList<>())
-                        .add(change);
-            }
-        }
-        Map<String, List<String>> renamedCollections = new HashMap<>();
-        Map<String, String> identities = changesByName.isEmpty() ? Map.of() : listIdentities();
-        changesByName.forEach((name, changes) -> {
-            if (filter.matchesCollection(name)) {
-                resolvedNames.add(name);
-            } else if (identities.containsKey(name)) {
-                resolvedNames.add(name);
-                String selectedName = selectedNames.get(identities.get(name));
-                renamedCollections.put(name, selectedName == null ? List.of() : List.of(selectedName));
-            } else {
-                renamedCollections.put(name, findCollectionsWithWrites(name, changes, identities));
+    private static Discontinuity createDiscontinuity(String name, Collection<String> collections) {
+        return new Discontinuity(
+                "The source wrote to collections=%s under the name %s.".formatted(collections, name),
+                List.copyOf(collections));
+    }
+
+    /** Removes the {@link #renamedIdentities} that have lost their name. Returns the selected name that each has now, if any. */
+    private Multimap<String, String> removeEndedRenames(Map<String, String> identities) {
+        Multimap<String, String> currentNames = TreeMultimap.create();
+        Map.copyOf(renamedIdentities).forEach((name, identity) -> {
+            if (!identity.equals(identities.get(name))) {
+                renamedIdentities.remove(name);
+                currentNames.putAll(
+                        name,
+                        Sets.filter(
+                                selectedNames.get(identity), selected -> identity.equals(identities.get(selected))));
             }
         });
+        return currentNames;
+    }
+
+    /** Returns the other selected collections that each unresolved name of {@code events} has denoted. */
+    private Multimap<String, String> findRenamedCollections(List<ChangeEvent> events, Map<String, String> identities) {
+        ListMultimap<String, DocumentChange> changesByName =
+                MultimapBuilder.hashKeys().arrayListValues().build();
+        for (ChangeEvent event : events) {
+            if (event instanceof DocumentChange change && !resolvedNames.contains(change.collection())) {
+                changesByName.put(change.collection(), change);
+            }
+        }
+        Multimap<String, String> renamedCollections = HashMultimap.create();
+        Multimap<String, Bytes> comparedDocuments = HashMultimap.create();
+        for (String name : changesByName.keySet()) {
+            String identity = identities.get(name);
+            if (identity == null) {
+                comparedDocuments.putAll(name, listLastVersions(changesByName.get(name)));
+            } else if (!renamedIdentities.containsKey(name)) {
+                if (renamedCollections.putAll(name, Sets.difference(selectedNames.get(identity), Set.of(name)))) {
+                    renamedIdentities.put(name, identity);
+                } else {
+                    resolvedNames.add(name);
+                }
+            }
+        }
+        if (!comparedDocuments.isEmpty()) {
+            renamedCollections.putAll(findCollectionsWithWrites(comparedDocuments, identities));
+        }
         return renamedCollections;
     }
 
-    private List<String> findCollectionsWithWrites(
-            String name, List<DocumentChange> changes, Map<String, String> identities) {
+    private static List<Bytes> listLastVersions(List<DocumentChange> changes) {
         Map<DocumentKey, Bytes> lastVersions = new LinkedHashMap<>();
         changes.forEach(change -> lastVersions.compute(change.key(), (key, earlier) -> change.document()));
-        List<Bytes> documents =
-                lastVersions.values().stream().limit(MAX_COMPARED_COUNT).toList();
-        List<String> collections = identities.keySet().stream()
-                .filter(filter::matchesCollection)
-                .filter(collection -> !documents.isEmpty() && database.containsAnyDocument(collection, documents))
-                .sorted()
-                .toList();
-        if (collections.isEmpty()) {
-            comparedCounts.add(name, documents.size());
-        }
-        if (comparedCounts.count(name) >= MAX_COMPARED_COUNT) {
-            resolvedNames.add(name);
-        }
+        return lastVersions.values().stream().limit(MAX_COMPARED_COUNT).toList();
+    }
+
+    /** Searches for the documents of all names at once, so that the query count does not grow with the number of names. */
+    private Multimap<String, String> findCollectionsWithWrites(
+            Multimap<String, Bytes> documentsByName, Map<String, String> identities) {
+        Multimap<Bytes, String> collectionsByDocument = database.findDocuments(
+                Sets.filter(identities.keySet(), filter::matchesCollection), Set.copyOf(documentsByName.values()));
+        Multimap<String, String> collections = HashMultimap.create();
+        documentsByName.asMap().forEach((name, documents) -> {
+            documents.forEach(document -> collections.putAll(name, collectionsByDocument.get(document)));
+            if (!collections.containsKey(name)) {
+                comparedCounts.add(name, documents.size());
+            }
+            if (comparedCounts.count(name) >= MAX_COMPARED_COUNT) {
+                resolvedNames.add(name);
+            }
+        });
         return collections;
     }
 

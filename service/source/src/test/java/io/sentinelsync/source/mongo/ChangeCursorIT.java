@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Multimap;
 import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoCollection;
 import io.sentinelsync.core.Bytes;
@@ -24,7 +26,12 @@ import io.sentinelsync.source.SourceSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
@@ -37,6 +44,37 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChangeCursorIT extends MongoSourceFixture {
     private static final BsonDocument FIRST_ID = RawBsonDocument.parse("{_id: 1}");
     private static final BsonDocument INCREMENT = RawBsonDocument.parse("{$inc: {n: 1}}");
+
+    @Test
+    void reportsProgressInsteadOfBlockingDuringQueriesOfRenameDetector() {
+        var queryResult = new CompletableFuture<Multimap<Bytes, String>>();
+        var queryStart = new CompletableFuture<Boolean>();
+        var queries = new RenameDetector.Database() {
+            @Override
+            public Map<String, String> listIdentities() {
+                return Map.of();
+            }
+
+            @Override
+            public Multimap<Bytes, String> findDocuments(Set<String> collections, Set<Bytes> documents) {
+                queryStart.complete(true);
+                return queryResult
+                        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                        .join();
+            }
+        };
+        MongoCollection<BsonDocument> orders = server.createCollection(database, "orders");
+        try (var clients = new SourceClients(new SourceSettings(server.getUri(), database, TIMEOUT), null);
+                ChangeCursor cursor = openCursor(clients, new RenameDetector(FILTER, queries, Set.of()))) {
+            orders.insertOne(FIRST_ID);
+            pollInSameThread().until(() -> cursor.fetchBatch().isEmpty() && queryStart.isDone());
+
+            assertThat(cursor.fetchBatch()).isEmpty();
+            assertThat(cursor.hasAdvanced()).isTrue();
+            queryResult.complete(ImmutableMultimap.of());
+            assertThat(fetchEvents(cursor, 1)).containsExactly(createInsert("orders"));
+        }
+    }
 
     @Test
     void deliversImagesAsOfEachWriteForCollectionsCreatedLater() {
@@ -244,6 +282,19 @@ class ChangeCursorIT extends MongoSourceFixture {
                             }
                         },
                         Objects::nonNull);
+    }
+
+    private ChangeCursor openCursor(SourceClients clients, RenameDetector renames) {
+        SourceDialect dialect = SourceDialect.MONGODB;
+        Executor executor = task -> new Thread(task).start();
+        CursorHistory history = CursorHistory.create(TIMEOUT, clients.getHealth());
+        PinnedSession session = clients.openReadSession(history.timeout(), candidate -> true);
+        clients.detectDialect(session);
+        var reader = new ChangeBatchReader(clients, session, dialect, history, executor);
+        reader.openCursor(database, ChangeStreamCommands.createAggregate(dialect, database, STREAM, FILTER, null));
+        var member = new MemberMonitor(history.selector(), session);
+        return new MongoChangeCursor(
+                reader, dialect, database, FILTER, renames, history, member, executor, Runnable::run);
     }
 
     private static DocumentChange createInsert(String collection) {

@@ -8,10 +8,11 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
-import java.util.Collection;
+import io.sentinelsync.source.ResumeToken;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +22,13 @@ import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RenameDetectorTest implements RenameDetector.Database {
-    private static final CollectionFilter FILTER = CollectionFilter.of(List.of("orders", "parts"), List.of());
+    private static final CollectionFilter FILTER = CollectionFilter.of(List.of("orders", "parts"), List.of("orders_"));
+    private static final SentinelChange SENTINEL = new SentinelChange(new ResumeToken(Bytes.EMPTY), null);
 
     private final Map<String, String> identities = new HashMap<>(Map.of("orders", "first", "audit", "second"));
     private final Multimap<String, Bytes> storedDocuments = HashMultimap.create();
@@ -93,6 +98,77 @@ class RenameDetectorTest implements RenameDetector.Database {
                 .containsExactly("audit", "dropped");
     }
 
+    @Test
+    void searchesForDocumentsOfAllDroppedCollectionsAtOnce() {
+        storedDocuments.put("orders", createWrite("orders", 1, 7).document());
+        List<ChangeEvent> events = IntStream.range(0, 300)
+                .<ChangeEvent>mapToObj(index -> createWrite("scratch_" + index, 1, index))
+                .toList();
+        queryCount = 0;
+
+        assertThat(detector.resolveEvents(events))
+                .map(event -> ((Discontinuity) event).reason())
+                .containsExactly("The source wrote to collections=[orders] under the name scratch_7.");
+        assertThat(queryCount).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"renamed", "orders_migrating"})
+    void reportsEachUseOfTemporaryNameAtItsFirstWriteAndItsEnd(String name) {
+        for (int version = 0; version < 3; version++) {
+            identities.put(name, identities.remove("orders"));
+            assertThat(listReportedCollections(createWrite(name, 1, version))).containsExactly("orders");
+            assertThat(listReportedCollections(createWrite(name, 2, version), SENTINEL))
+                    .isEmpty();
+            identities.put("orders", identities.remove(name));
+            assertThat(listReportedCollections(SENTINEL)).containsExactly("orders");
+            assertThat(detector.needsQueries(List.of(SENTINEL))).isFalse();
+        }
+        assertThat(detector.listExcludedNames()).containsExactly("audit");
+    }
+
+    @Test
+    void reportsSelectedTemporaryNameThatNoLongerExistsAndKeepsItsEvents() {
+        DocumentChange write = createWrite("orders_migrating", 1, 2);
+        storedDocuments.put("orders", write.document());
+
+        List<ChangeEvent> events = detector.resolveEvents(List.of(write));
+
+        assertThat(events).hasSize(2).endsWith(write);
+        assertThat(((Discontinuity) events.get(0)).collections()).containsExactly("orders");
+    }
+
+    @Test
+    void requestsReopenInsteadOfListingForeverAfterPermanentRename() {
+        identities.put("archive", identities.remove("orders"));
+        detector.resolveEvents(List.of(createWrite("archive", 1, 1)));
+
+        for (int count = 1; count < RenameDetector.MAX_RENAMED_LISTING_COUNT; count++) {
+            assertThat(detector.isReopenDue()).isFalse();
+            assertThat(listReportedCollections(SENTINEL)).isEmpty();
+        }
+        assertThat(detector.isReopenDue()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("A delete has no document to compare, so it is not attributed once its name no longer exists.")
+    void reportsDeleteUnderNameThatNoLongerExists() {
+        var delete = new DocumentChange("renamed", DocumentKey.fromBsonValue(new BsonInt32(1)), null);
+
+        assertThat(listReportedCollections(delete)).containsExactly("orders");
+    }
+
+    @Test
+    @ExpectedToFail("The inserts into a dropped copy cannot be distinguished from inserts under a temporary name.")
+    void ignoresCopyThatNoLongerExists() {
+        DocumentChange write = createWrite("orders", 1, 1);
+        storedDocuments.put("orders", write.document());
+        detector.resolveEvents(List.of(write));
+
+        assertThat(listReportedCollections(new DocumentChange("export", write.key(), write.document(), true)))
+                .isEmpty();
+    }
+
     @Override
     public Map<String, String> listIdentities() {
         queryCount++;
@@ -100,9 +176,22 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Override
-    public boolean containsAnyDocument(String collection, Collection<Bytes> documents) {
+    public Multimap<Bytes, String> findDocuments(Set<String> collections, Set<Bytes> documents) {
         queryCount++;
-        return documents.stream().anyMatch(storedDocuments.get(collection)::contains);
+        Multimap<Bytes, String> found = HashMultimap.create();
+        storedDocuments.forEach((collection, document) -> {
+            if (collections.contains(collection) && documents.contains(document)) {
+                found.put(document, collection);
+            }
+        });
+        return found;
+    }
+
+    private List<String> listReportedCollections(ChangeEvent... events) {
+        return detector.resolveEvents(List.of(events)).stream()
+                .filter(Discontinuity.class::isInstance)
+                .flatMap(event -> ((Discontinuity) event).collections().stream())
+                .toList();
     }
 
     private static DocumentChange createWrite(String collection, int id, int version) {
