@@ -96,7 +96,7 @@ class HttpEndpointTest {
         stream.readCheckpoint();
 
         assertThat(response.get().body()).isEqualTo("{\"data\":{\"%s\":\"%d\"}}".formatted(field, expectedId));
-        assertThat(stream.client.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(stream.client.getWriteCheckpointId()).isEqualTo(expectedId);
         assertThat(gateway.registry
                         .get("sentinelsync.gateway.confirmation")
                         .timer()

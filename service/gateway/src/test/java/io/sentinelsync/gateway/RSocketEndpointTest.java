@@ -95,6 +95,9 @@ class RSocketEndpointTest {
             assertThat(fragment.body().length())
                     .as("what a link of 10 kbit/s carries within an SDK's timeout of 30 s")
                     .isLessThan(37_500);
+            if (fragment.flags() == 0xA0) {
+                assertThat(fragment.body().length()).isEqualTo(RSocketFrame.MAX_BODY_BYTES);
+            }
             line.writeRaw(fragment.body());
         } while (fragment.flags() == 0xA0);
 

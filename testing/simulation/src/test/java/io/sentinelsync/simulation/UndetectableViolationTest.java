@@ -1,5 +1,6 @@
 package io.sentinelsync.simulation;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -29,6 +30,8 @@ class UndetectableViolationTest extends ScenarioTestBase {
         source.putDocument(ORDERS, 0, SECOND_OWNER, false);
 
         firstUpdate.dataEvent = source.getLastCommit().dataEvent;
+        // Without this delay, the checker would report the second event's repeated version instead.
+        source.getLastCommit().deliveryTime = Duration.ofMinutes(1);
         source.holdsCursors = false;
 
         simulation.runUntil(() -> stream.checker.isAnswered(nonce));

@@ -178,7 +178,9 @@ class AdmissionTest {
 
     @Test
     @ExpectedToFail(
-            "A request without buckets does not show the previous rule set; see journal/bug-lower-checkpoint-in-other-rule-set.md")
+            value =
+                    "A request without buckets does not show the previous rule set; see journal/bug-lower-checkpoint-in-other-rule-set.md",
+            withExceptions = AssertionError.class)
     void withholdsLowerCheckpointFromClientOfAnotherRuleSetThatReportsNoBucket() {
         long seenCheckpointId = cluster.bumpSentinel();
         cluster.putRuleSet(

@@ -151,7 +151,7 @@ class IsolationTest {
         simulation.deliverMessages();
         simulation.publishCheckpoint();
 
-        assertThat(ana.client.getCheckpointId()).isEqualTo(answer.getNow(null));
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(answer.getNow(null));
         assertThat(ben.receivedWrites).isEmpty();
         simulation.advanceTime(70_000);
         assertThat(ben.client.getRows()).containsOnlyKeys("shifts/1");

@@ -54,7 +54,7 @@ class MigrationTest {
         commitEvents(oldStream);
 
         assertThat(answer).isCompletedWithValue(expectedId);
-        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
         assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
     }
 
@@ -71,7 +71,7 @@ class MigrationTest {
         commitEvents(newStream);
 
         assertThat(answer).isCompletedWithValue(expectedId);
-        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
     }
 
     @ParameterizedTest
@@ -90,7 +90,7 @@ class MigrationTest {
         long expectedId = simulation.publishCheckpoint();
 
         assertThat(answer).isCompletedWithValue(expectedId);
-        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
     }
 
     @Test

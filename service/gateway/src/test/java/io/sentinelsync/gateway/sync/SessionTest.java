@@ -215,7 +215,7 @@ class SessionTest {
         simulation.deliverMessages();
 
         assertThat(answer).isCompletedWithValue(expectedId);
-        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
     }
 
     @Test

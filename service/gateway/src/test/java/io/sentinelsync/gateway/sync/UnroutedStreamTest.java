@@ -40,6 +40,7 @@ class UnroutedStreamTest {
         publishOn(newStream);
         assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
         long answerId = confirmEdit(ana, newStream);
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(answerId);
 
         cluster.restoreQuorum(oldStream);
         cluster.routeToCandidate(newStream, 0);
@@ -63,7 +64,10 @@ class UnroutedStreamTest {
         SimulatedClient ana = simulation.connectClient("ana");
         publishOn(oldStream);
 
-        confirmEdit(ana, oldStream);
+        long answerId = confirmEdit(ana, oldStream);
+
+        long expectedId = fault == Fault.NO_QUORUM ? commitCutoverRequest(oldStream) : answerId;
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
     }
 
     @Test
@@ -106,6 +110,8 @@ class UnroutedStreamTest {
 
         assertThat(answer.getNow(0L)).isGreaterThan(discardedId);
         assertThat(ana.client.getCheckpointId()).isGreaterThan(discardedId);
+        long expectedId = commitCutoverRequest(newStream);
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
     }
 
     @Test
@@ -167,6 +173,11 @@ class UnroutedStreamTest {
         assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
         assertThat(ana.client.getRows()).containsEntry("jobs/1", "closed");
         return expectedId;
+    }
+
+    /** A new client sends its cutover request only once it is admitted, and gets no write checkpoint before that is committed. */
+    private long commitCutoverRequest(ModelStream routedStream) {
+        return publishOn(routedStream);
     }
 
     private long publishOn(ModelStream stream) {

@@ -151,7 +151,9 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
-    @ExpectedToFail("A delete has no document to compare, so it is not attributed once its name no longer exists.")
+    @ExpectedToFail(
+            value = "A delete has no document to compare, so it is not attributed once its name no longer exists.",
+            withExceptions = AssertionError.class)
     void reportsDeleteUnderNameThatNoLongerExists() {
         var delete = new DocumentChange("renamed", DocumentKey.fromBsonValue(new BsonInt32(1)), null);
 
@@ -159,7 +161,9 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
-    @ExpectedToFail("The inserts into a dropped copy cannot be distinguished from inserts under a temporary name.")
+    @ExpectedToFail(
+            value = "The inserts into a dropped copy cannot be distinguished from inserts under a temporary name.",
+            withExceptions = AssertionError.class)
     void ignoresCopyThatNoLongerExists() {
         DocumentChange write = createWrite("orders", 1, 1);
         storedDocuments.put("orders", write.document());

@@ -1,0 +1,47 @@
+package io.sentinelsync.control.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.cluster.metadata.MetadataBackup;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
+import io.sentinelsync.core.StreamId;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RuleSetRestoreTest {
+    private static final String RULES =
+            "# é\n{config: {edition: 3}, streams: {s: {query: 'SELECT _id AS id, title FROM jobs'}}}\n";
+    private static final TokenPolicy POLICY = TokenPolicy.ofAudience("clients");
+
+    @Test
+    void restoresSealedStreamUnsealedUnderNewStreamIdWithoutCandidate() {
+        var active = new StreamRecord(new StreamId(7), "field", 4, RULES, true);
+        var candidate = new StreamRecord(new StreamId(8), "field", 5, RULES.replace("title", "note"), false);
+        var records = new MetadataChanges();
+        new RuleSetState(POLICY, active, null, 99)
+                .startMigration(new Migration.Deployment(candidate, false, new Migration.Pace(10, 5)))
+                .writeTo(MetadataView.EMPTY, records);
+        MetadataView backup =
+                MetadataBackup.parseExport(MetadataBackup.exportMetadata(MetadataView.EMPTY.applyChanges(5, records)));
+        assertThat(backup.list(StreamRecord.TABLE)).containsExactlyInAnyOrder(active, candidate);
+
+        var changes = new MetadataChanges();
+        assertThat(RuleSetRestore.restoreRuleSets(backup, Map.of("field", 4), MetadataView.EMPTY, changes))
+                .map(RuleSetRestore.RestoredVersion::ruleSet)
+                .containsExactly("field");
+
+        MetadataView restored = MetadataView.EMPTY.applyChanges(1, changes);
+        StreamId newId = restored.list(StreamRecord.TABLE).get(0).id();
+        assertThat(newId).isNotIn(active.id(), candidate.id());
+        assertThat(restored.list(StreamRecord.TABLE))
+                .containsExactly(new StreamRecord(newId, "field", 4, RULES, false));
+        assertThat(restored.list(RuleSetRecord.TABLE))
+                .containsExactly(new RuleSetRecord("field", POLICY, newId, null, 0, 0, 99));
+        assertThat(RuleSetRestore.restoreRuleSets(backup, Map.of(), restored, new MetadataChanges()))
+                .isEmpty();
+    }
+}
