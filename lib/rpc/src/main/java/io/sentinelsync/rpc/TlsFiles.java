@@ -8,6 +8,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.CoreError;
@@ -57,8 +58,10 @@ public record TlsFiles(Path certificate, Path key, @Nullable Path authority) {
         }
     }
 
+    /** Uses the JDK's provider, because BoringSSL's client offers no signature algorithm for a P-521 key. */
     private SslContext createTrustingClientContext() {
         return buildContext(() -> SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .endpointIdentificationAlgorithm(null));
     }

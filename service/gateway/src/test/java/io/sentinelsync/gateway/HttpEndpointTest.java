@@ -23,8 +23,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -257,6 +260,30 @@ class HttpEndpointTest {
                 List.of(new TlsFiles(certificate, key, null), new TlsFiles(certificate, key, certificate))) {
             assertThatThrownBy(files::createServerContext).hasMessageContaining("A TLS handshake with certificate=");
         }
+    }
+
+    @Test
+    void acceptsTlsKeyOnCurveP521(@TempDir Path directory) throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(521);
+        KeyPair keyPair = generator.generateKeyPair();
+        X509Bundle authority = new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        X509Bundle bundle = new CertificateBuilder()
+                .subject("CN=gateway")
+                .publicKey(keyPair.getPublic())
+                .buildIssuedBy(authority);
+        Path certificate = Files.writeString(directory.resolve("certificate.pem"), bundle.getCertificatePEM());
+        Path key = Files.writeString(
+                directory.resolve("key.pem"),
+                "-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n"
+                        .formatted(Base64.getEncoder()
+                                .encodeToString(keyPair.getPrivate().getEncoded())));
+
+        assertThat(new TlsFiles(certificate, key, null).createServerContext().isServer())
+                .isTrue();
     }
 
     @Test
