@@ -167,7 +167,7 @@ final class CollectionScanner {
         return new Chunk(sentinel, parseDocuments(batch, range), range, null);
     }
 
-    /** Sets no maxTimeMS, which would cover the whole cursor. Without a filter, each batch takes a bounded time. */
+    /** Overrides the session's maxTimeMS, which would cover the whole cursor. Without a filter, each batch takes a bounded time. */
     boolean visitDocuments(
             StreamId streamId, Predicate<@Nullable Bytes> acceptsSentinel, Consumer<List<ScannedDocument>> visitor) {
         if (!acceptsSentinel.test(SentinelCollection.readSentinel(session))) {
@@ -175,6 +175,7 @@ final class CollectionScanner {
         }
         BsonDocument find = new BsonDocument("find", new BsonString(collection))
                 .append("readConcern", SentinelCollection.MAJORITY_READ)
+                .append("maxTimeMS", new BsonInt32(0))
                 .append("comment", new BsonString(streamId.toString()));
         try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
             while (!cursor.isExhausted()) {

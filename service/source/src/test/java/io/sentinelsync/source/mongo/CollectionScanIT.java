@@ -114,6 +114,26 @@ class CollectionScanIT extends MongoSourceFixture {
     }
 
     @Test
+    void visitsDocumentsWithoutTimeLimitForWholeCursor() {
+        server.createCollection(database, "orders")
+                .insertMany(IntStream.range(0, 500)
+                        .mapToObj(id -> new BsonDocument("_id", new BsonInt32(id)))
+                        .toList());
+        List<Chunk.ScannedDocument> visited = new ArrayList<>();
+
+        try {
+            source.visitDocuments(STREAM, "orders", sentinel -> true, documents -> {
+                visited.addAll(documents);
+                server.runAdminCommand("{configureFailPoint: 'maxTimeAlwaysTimeOut', mode: 'alwaysOn'}");
+            });
+        } finally {
+            server.runAdminCommand("{configureFailPoint: 'maxTimeAlwaysTimeOut', mode: 'off'}");
+        }
+
+        assertThat(visited).hasSize(500);
+    }
+
+    @Test
     void continuesAfterReplyThatSizeLimitTruncated() {
         var text = new BsonString("x".repeat(6 << 20));
         server.createCollection(database, "orders")
