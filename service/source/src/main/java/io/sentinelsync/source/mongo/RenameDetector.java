@@ -1,12 +1,10 @@
 package io.sentinelsync.source.mongo;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
@@ -34,7 +32,7 @@ import java.util.TreeSet;
  *
  * <p>Any other name that still exists is a selected collection if it has that collection's identity. One that no
  * longer exists was a selected collection if that collection now holds a document exactly as written there. A document that
- * differs has a later event.
+ * differs has a later event, possibly under the same name, so no number of differences resolves that name.
  *
  * <p>A collection that has another name is reported at its first write, and again once that name changes. A report for each
  * write would restart its scan forever after a permanent rename.
@@ -42,9 +40,6 @@ import java.util.TreeSet;
 final class RenameDetector {
     /** Selects every collection except the sentinel's and the system's. */
     static final CollectionFilter ALL_COLLECTIONS = CollectionFilter.of(List.of(), List.of(""));
-
-    /** After this many documents without a match, a name that no longer exists counts as a dropped collection. */
-    static final int MAX_COMPARED_COUNT = 1000;
 
     /** After this much, a reopen that excludes the new collections costs less than their further events. */
     static final long MAX_DISCARDED_BYTES = 16 << 20;
@@ -76,7 +71,6 @@ final class RenameDetector {
     /** The selected and unselected names whose events need no further check. */
     private final Set<String> resolvedNames = new HashSet<>();
 
-    private final Multiset<String> comparedCounts = HashMultiset.create();
     private long discardedBytes;
     private int renamedListingCount;
 
@@ -191,7 +185,7 @@ final class RenameDetector {
     private static List<Bytes> listLastVersions(List<DocumentChange> changes) {
         Map<DocumentKey, Bytes> lastVersions = new LinkedHashMap<>();
         changes.forEach(change -> lastVersions.compute(change.key(), (key, earlier) -> change.document()));
-        return lastVersions.values().stream().limit(MAX_COMPARED_COUNT).toList();
+        return List.copyOf(lastVersions.values());
     }
 
     /** Searches for the documents of all names at once, so that the query count does not grow with the number of names. */
@@ -200,15 +194,7 @@ final class RenameDetector {
         Multimap<Bytes, String> collectionsByDocument = database.findDocuments(
                 Sets.filter(identities.keySet(), filter::matchesCollection), Set.copyOf(documentsByName.values()));
         Multimap<String, String> collections = HashMultimap.create();
-        documentsByName.asMap().forEach((name, documents) -> {
-            documents.forEach(document -> collections.putAll(name, collectionsByDocument.get(document)));
-            if (!collections.containsKey(name)) {
-                comparedCounts.add(name, documents.size());
-            }
-            if (comparedCounts.count(name) >= MAX_COMPARED_COUNT) {
-                resolvedNames.add(name);
-            }
-        });
+        documentsByName.forEach((name, document) -> collections.putAll(name, collectionsByDocument.get(document)));
         return collections;
     }
 

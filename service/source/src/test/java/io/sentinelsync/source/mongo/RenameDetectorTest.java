@@ -84,18 +84,26 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
-    void ignoresDroppedCollectionWithSameKeysAndStopsComparing() {
+    void ignoresDroppedCollectionWithSameKeysButDoesNotExcludeItsName() {
         storedDocuments.put("orders", createWrite("orders", 1, 1).document());
-        List<ChangeEvent> events = IntStream.range(0, RenameDetector.MAX_COMPARED_COUNT)
-                .<ChangeEvent>mapToObj(id -> createWrite("dropped", id, 2))
-                .toList();
 
-        assertThat(detector.resolveEvents(events)).isEmpty();
-        queryCount = 0;
-        assertThat(detector.resolveEvents(events)).isEmpty();
-        assertThat(queryCount).isZero();
-        assertThat(new RenameDetector(FILTER, this, detector.listExcludedNames()).listExcludedNames())
+        assertThat(detector.resolveEvents(List.of(createWrites("dropped", 2)))).isEmpty();
+        assertThat(detector.listExcludedNames()).containsExactly("audit");
+    }
+
+    @Test
+    void excludesNamesThatPreviousCursorResolved() {
+        assertThat(new RenameDetector(FILTER, this, Set.of("dropped")).listExcludedNames())
                 .containsExactly("audit", "dropped");
+    }
+
+    @Test
+    void reportsTemporaryNameIfOnlyItsLastWriteIsStillCurrent() {
+        ChangeEvent[] secondPass = createWrites("renamed", 3);
+        storedDocuments.put("orders", ((DocumentChange) secondPass[secondPass.length - 1]).document());
+
+        assertThat(listReportedCollections(createWrites("renamed", 2))).isEmpty();
+        assertThat(listReportedCollections(secondPass)).containsExactly("orders");
     }
 
     @Test
@@ -196,6 +204,12 @@ class RenameDetectorTest implements RenameDetector.Database {
                 .filter(Discontinuity.class::isInstance)
                 .flatMap(event -> ((Discontinuity) event).collections().stream())
                 .toList();
+    }
+
+    private static ChangeEvent[] createWrites(String collection, int version) {
+        return IntStream.range(0, 2000)
+                .mapToObj(id -> createWrite(collection, id, version))
+                .toArray(ChangeEvent[]::new);
     }
 
     private static DocumentChange createWrite(String collection, int id, int version) {
