@@ -57,6 +57,7 @@ class SourceAdapterIT {
     private ChangeCursor cursor;
     private ResumeToken token;
     private long observedCounter;
+    private boolean expectsDiscontinuities;
     private final Set<DocumentKey> observedKeys = new TreeSet<>();
     private final List<ChangeEvent.Discontinuity> discontinuities = new ArrayList<>();
 
@@ -127,6 +128,7 @@ class SourceAdapterIT {
 
     @Test
     void reportsWritesUnderTemporaryNameButNotThoseOfDroppedCollection() {
+        expectsDiscontinuities = true;
         getCollection("orders").insertOne(BsonDocument.parse("{_id: 1, version: 1}"));
         getCollection("orders").renameCollection(new MongoNamespace(EmbeddedSimulator.DATABASE, "renamed"));
         getCollection("renamed").replaceOne(new BsonDocument(), BsonDocument.parse("{_id: 1, version: 2}"));
@@ -200,7 +202,7 @@ class SourceAdapterIT {
                             .longValue())
                     .isEqualTo(observedCounter);
             token = change.token();
-        } else if (event instanceof ChangeEvent.Discontinuity discontinuity) {
+        } else if (expectsDiscontinuities && event instanceof ChangeEvent.Discontinuity discontinuity) {
             discontinuities.add(discontinuity);
         } else {
             observedKeys.add(((DocumentChange) event).key());

@@ -170,6 +170,7 @@ abstract class FaultClusterFixture {
                 .forEach(note -> expectedRows.put("notes/" + note.get("_id"), note.getString("content")));
         Checkpoint checkpoint = syncClient.waitForCheckpoint(answer);
         assertThat(checkpoint.rows()).as("rows at answer=%d", answer).isEqualTo(expectedRows);
+        syncClient.waitForWriteCheckpoint(answer);
         return checkpoint;
     }
 

@@ -41,6 +41,7 @@ final class RecordingClient implements AutoCloseable {
     private final CompletableFuture<Void> syncLoop;
     private volatile InputStream body = InputStream.nullInputStream();
     private volatile boolean allowsChecksumFailure;
+    private volatile long writeCheckpointId;
 
     RecordingClient(HttpClient client, Supplier<HttpRequest.Builder> requestFactory) {
         syncLoop = CompletableFuture.runAsync(() -> runSyncLoop(client, requestFactory), thread);
@@ -65,6 +66,15 @@ final class RecordingClient implements AutoCloseable {
                                 .findFirst(),
                         Optional::isPresent)
                 .orElseThrow();
+    }
+
+    /** Waits for a complete checkpoint whose write checkpoint is at least {@code answer}, as an SDK does after an edit. */
+    void waitForWriteCheckpoint(long answer) {
+        await("writeCheckpointId=" + answer)
+                .atMost(FaultClusterFixture.TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(5))
+                .until(() -> writeCheckpointId >= answer);
     }
 
     /** Makes the client handle one checksum failure as the SDKs do: it deletes those buckets and reconnects. */
@@ -115,6 +125,7 @@ final class RecordingClient implements AutoCloseable {
                     return;
                 }
                 if (model.receiveLine(message)) {
+                    writeCheckpointId = model.getWriteCheckpointId();
                     checkpoints.add(
                             new Checkpoint(model.getCheckpointId(), model.getRows(), model.getOperationCount()));
                 }

@@ -21,12 +21,16 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each cause of a re-snapshot, as clients and operators see it (P5). */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ResnapshotIT extends FaultClusterFixture {
     private static final int UNCHANGED_NOTE_COUNT = 20;
 
@@ -87,6 +91,15 @@ class ResnapshotIT extends FaultClusterFixture {
             simulator.injectFault(new Fault.DamageSentinel(damage));
             changeNotes();
         });
+    }
+
+    /** Runs first, because a restart of all nodes moves the IDs to the clock, which is above the damaged counter. */
+    @Test
+    @Order(1)
+    void keepsCheckpointIdsBelowDamagedCounter() throws IOException {
+        resnapshotsAfterSentinelDamage(Fault.SentinelDamage.HUGE);
+
+        assertThat(confirmEdit().id()).isLessThan(CheckpointIds.fromCounter(1L << 40));
     }
 
     @ParameterizedTest(name = "acceptsOldTokens={0}")

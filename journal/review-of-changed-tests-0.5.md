@@ -1,0 +1,51 @@
+# Review of the tests that release 0.5.0 changed
+
+An independent model reviewer read each removed or altered line of the tests, checkers and simulators in `7764389..cdb6d234`,
+except `lib/raft`'s hand-over test. No workload and no code of `tools/simulator/src/main` changed. No test has `@Disabled`.
+
+## Weakened, and restored
+
+| Test | What it no longer detected | Now |
+|---|---|---|
+| `ResnapshotIT` | Adoption of the damaged counter 2^40. An earlier case moves the IDs to the clock, about 2^42.7 counters, so the damage had become a decrease | `keepsCheckpointIdsBelowDamagedCounter` runs first, with the absolute bound |
+| `ModelSyncClient` | A new client that never gets `write_checkpoint`. Only `AdmissionTest` and `RandomizedSyncTest` required one | The gateway's tests of answers require it, and so does `FaultClusterFixture.checkAnswer` |
+| `SourceAdapterIT` | A false discontinuity, which every case accepted | Only the case of the rename accepts one |
+| `MetadataBackupTest` | A restore that keeps a seal or damages non-ASCII rules. Its case had been deleted | `RuleSetRestoreTest` |
+| `RSocketEndpointTest` | Fragments that are smaller than the limit | Each fragment but the last has `MAX_BODY_BYTES` |
+
+The restored check of `write_checkpoint` failed in two cases of `UnroutedStreamTest`, in which the unrouted stream has no quorum. A client without buckets
+sends its cutover request only once it is admitted. If the same bump admits it and answers its checkpoint request, its write checkpoint arrives one bump
+after the answer, later than in 0.4.0. That delay remains, and both cases require the write checkpoint at exactly the next bump.
+
+## Changed with the behavior
+
+| Test | Change of behavior |
+|---|---|
+| `ReplicatorServiceIT` | A recovering stream reports a head without its source only while it is suspended. `RecoveryFenceTest` requires the refusal otherwise |
+| `MigrationTest` | A moved user waits for the new stream, and is not served from the old one |
+| `SessionTest` | A new client gets one more write, with its first write checkpoint. The counts are still exact |
+| `TokenVerifierTest` | An unknown key waits for the next fetch, at most one every 2 s. The fetch counts are still exact |
+| `DataLossGuardTest` | The guard holds until the publication, not until its second check |
+| `RowCountEstimatorTest` | Each lookup has a count of its own |
+| The bench's tablets | They accept a resume marker, but only beside its bucket, with MOVE operations and before the checkpoint completes |
+| `RecoveryIT` | The restored case allows the one checksum failure that the docs describe. The earlier case allows none |
+
+## As strict as before, or stricter
+
+| Test | Reason |
+|---|---|
+| `ScaleFailureIT` | It adds the sentinel's offset, and still requires the exact ID of a bump that carries the request |
+| `DatabaseIdentityIT` | Only preconditions changed: the source record must exist, and the repair must have written a counter |
+| `IngestIT` | It still requires exactly two healthy readers, and the same two after each fault |
+| `ReplicatorNode` | The two methods that pass the cut send nothing to the source |
+| `SpoolFlowControlTest` | Its setup lets a bump in flight end. The assertions are unchanged |
+| `SequencerTest` | It releases the requests through the highest counter, so an early answer would still appear |
+| `SourceComparisonTest` | It has the same assertions, and now fails if the comparison uses the snapshot's scan |
+| `PlacementPlannerTest` | The deleted case runs in `PlacementControllerTest`, on real logs |
+| `RestartTest` | It repeats only its setup, until the joint configuration is appended |
+| `InterleavingTest`, `TruncationTest`, `SecondaryCursorIT` | They gained cases and seeds, and the earlier cases keep their assertions |
+
+## Expected failures
+
+All eight tests with `@ExpectedToFail` were run, and none fails in its setup. Three accepted any exception, and now accept only `AssertionError`.
+`publishesNoDocumentFromAfterItsCheckpoint` failed because a version was logged twice. It now fails because the stream logs the later version instead of the earlier one.
