@@ -105,12 +105,17 @@ public final class Membership {
      */
     private static void checkStreamsKeepMajority(MetadataView metadataView, NodeId nodeId) {
         for (StreamPlacement placement : metadataView.list(StreamPlacement.TABLE)) {
+            long remainingVoterCount = placement.members().stream()
+                    .flatMap(member -> metadataView.get(NodeRecord.TABLE.getKey(member.id())).stream())
+                    .filter(node -> !node.id().equals(nodeId) && node.hasRole(Role.REPLICATOR) && !node.failed())
+                    .count();
             boolean isDispensable =
-                    placement.members().size() > 2 && placement.leavingMembers().isEmpty();
+                    2 * remainingVoterCount > placement.members().size()
+                            && placement.leavingMembers().isEmpty();
             if (placement.hasMember(nodeId) && !placement.logLost() && !isDispensable) {
                 throw new ServiceException(ClusterError.NODE_REMOVAL_REFUSED, """
                         nodeId=%s cannot start without role=replicator, because streamId=%s with members=%s may need its vote. \
-                        Remedy: start it with that role. Then wait until the stream has three members that stay, or run \
+                        Remedy: start it with that role. Then wait until the stream has three running members that stay, or run \
                         "sentinel-sync node remove" for this node and start it with the new roles after the removal.\
                         """.formatted(
                                 nodeId, placement.streamId(), Lists.transform(placement.members(), Member::id)));

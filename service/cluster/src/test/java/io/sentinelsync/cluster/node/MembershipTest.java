@@ -70,6 +70,29 @@ class MembershipTest {
                 .containsExactly(true, true, false);
     }
 
+    @Test
+    void refusesSecondStartWithoutReplicatorRoleBeforePlacementChanges() {
+        IntStream.of(0, 1, 2).forEach(this::registerNode);
+        placeStream(founders);
+        registerNode(2, Set.of(Role.STORAGE));
+
+        assertThatThrownBy(() -> registerNode(1, Set.of(Role.STORAGE)))
+                .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
+    }
+
+    @Test
+    void refusesStartWithoutReplicatorRoleWhileAnotherMemberHasFailed() {
+        IntStream.of(0, 1, 2).forEach(this::registerNode);
+        placeStream(founders);
+        NodeRecord failedNode = metadata.list(NodeRecord.TABLE).get(2).withFailed(true);
+        var changes = new MetadataChanges();
+        changes.put(NodeRecord.TABLE.getKey(failedNode.id()), failedNode);
+        metadata = metadata.applyChanges(metadata.getVersion() + 1, changes);
+
+        assertThatThrownBy(() -> registerNode(1, Set.of(Role.STORAGE)))
+                .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
+    }
+
     private void placeStream(List<Member> members) {
         var streamId = new StreamId(1);
         var changes = new MetadataChanges();
