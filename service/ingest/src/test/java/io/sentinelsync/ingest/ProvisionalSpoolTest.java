@@ -151,6 +151,22 @@ class ProvisionalSpoolTest {
                 .containsExactlyInAnyOrderElementsOf(isKept ? recordedIds : initialSegmentIds);
     }
 
+    @Test
+    void deletesProvisionalSegmentsAtSecondRestartWithoutQuorum() {
+        addStream();
+        placeSpool();
+        startService().close();
+        recordSegment(100);
+        assertThat(directory.listSegments()).hasSizeGreaterThan(initialSegmentIds.size());
+        connectionGeneration++;
+
+        startService().close();
+        isConnectionVerified = true;
+        startService(null).close();
+
+        assertThat(directory.listSegments()).containsExactlyInAnyOrderElementsOf(initialSegmentIds);
+    }
+
     private void assertNothingStarted() {
         assertThat(hasStartedSpool).isFalse();
         assertThat(directory.listSegments()).containsExactlyInAnyOrderElementsOf(initialSegmentIds);
