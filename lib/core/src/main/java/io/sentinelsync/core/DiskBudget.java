@@ -1,5 +1,7 @@
 package io.sentinelsync.core;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Divides the free space of a node's data disk among its logs, its storage and its spool, and says when they must stop
  * growing. A failed write stops the node, so they stop while a reserve is left for flushes, purges and the metadata. It
@@ -7,6 +9,12 @@ package io.sentinelsync.core;
  */
 public final class DiskBudget {
     private static final long MAX_RESERVE_BYTES = 2L << 30;
+
+    private final AtomicLong writtenBytes = new AtomicLong();
+    private long writtenBytesAtLastSample;
+
+    /** The part of {@link #writtenBytes} that {@link #freeBytes} reflects. It lags by one sample, because writes are queued. */
+    private volatile long measuredWrittenBytes;
 
     private volatile long totalBytes = Long.MAX_VALUE;
     private volatile long freeBytes = Long.MAX_VALUE;
@@ -25,6 +33,19 @@ public final class DiskBudget {
         long reserveBytes = computeReserveBytes(newTotalBytes);
         isLow = newFreeBytes < reserveBytes + (isLow ? reserveBytes / 4 : 0);
         isExhausted = newFreeBytes < reserveBytes / 2 + (isExhausted ? reserveBytes / 4 : 0);
+        measuredWrittenBytes = writtenBytesAtLastSample;
+        writtenBytesAtLastSample = writtenBytes.get();
+    }
+
+    /** Reports that a log is about to write {@code byteCount} bytes. Any thread may call it. */
+    public void recordWrite(long byteCount) {
+        writtenBytes.addAndGet(byteCount);
+    }
+
+    /** Returns whether a log may accept entries. One that catches up can write more than the reserve between two samples. */
+    public boolean admitsWrites() {
+        long unmeasuredBytes = writtenBytes.get() - measuredWrittenBytes;
+        return !isExhausted && unmeasuredBytes <= getSpareBytes();
     }
 
     /** Returns whether the node has begun to use its reserve. It then leads no stream if another can, and copies no partition. */

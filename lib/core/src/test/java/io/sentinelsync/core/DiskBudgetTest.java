@@ -20,6 +20,20 @@ class DiskBudgetTest {
     }
 
     @Test
+    void countsWritesUntilSecondSampleAfterThem() {
+        budget.recordSpace(8000, 800);
+
+        budget.recordWrite(300);
+        assertThat(budget.admitsWrites()).isTrue();
+        budget.recordWrite(1);
+        assertThat(budget.admitsWrites()).isFalse();
+        budget.recordSpace(8000, 800);
+        assertThat(budget.admitsWrites()).isFalse();
+        budget.recordSpace(8000, 800);
+        assertThat(budget.admitsWrites()).isTrue();
+    }
+
+    @Test
     void logsThatGrowToTheirSharesTakeOneThirdOfSpaceAboveReserve() {
         int logCount = 12;
         long logBytes = 0;

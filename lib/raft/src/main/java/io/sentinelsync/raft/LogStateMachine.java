@@ -75,6 +75,9 @@ public interface LogStateMachine {
         return true;
     }
 
+    /** Reports the size of the leader's entries that this member has accepted, before it writes them. Must not block. */
+    default void recordDiskWrite(long byteCount) {}
+
     /**
      * Returns true if the owner rebuilds a group that is {@link ReplicatedLog#isLost}. A sole voter then discards a damaged
      * log; otherwise it keeps the log and refuses to open it.

@@ -39,6 +39,9 @@ final class MessageDispatcher {
         if (!group.getStateMachine().hasDiskSpace() && handler.needsDiskSpace(request)) {
             return failedFuture(createDiskFullError());
         }
+        if (request.body().getEntriesCount() > 0) {
+            group.getStateMachine().recordDiskWrite(request.body().getSerializedSize());
+        }
         return executor.callMember(mayBlock, member -> {
             member.getInboundHandler().updateEvidence(request);
             if (member.getInboundHandler().hasDiverged(request.body())) {

@@ -39,6 +39,8 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
         boolean hasDiskSpace();
 
+        void recordDiskWrite(long byteCount);
+
         long getLogShareBytes();
 
         void onLeadershipChanged(boolean isLeader);
@@ -155,6 +157,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     @Override
     public boolean hasDiskSpace() {
         return owner.hasDiskSpace();
+    }
+
+    @Override
+    public void recordDiskWrite(long byteCount) {
+        owner.recordDiskWrite(byteCount);
     }
 
     /** Omits failed storage nodes, which may never flush again. */

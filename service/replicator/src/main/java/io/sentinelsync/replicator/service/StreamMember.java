@@ -244,7 +244,12 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
 
     @Override
     public boolean hasDiskSpace() {
-        return !context.diskBudget().isExhausted();
+        return context.diskBudget().admitsWrites();
+    }
+
+    @Override
+    public void recordDiskWrite(long byteCount) {
+        context.diskBudget().recordWrite(byteCount);
     }
 
     @Override

@@ -76,6 +76,9 @@ class StreamStateMachineTest {
         }
 
         @Override
+        public void recordDiskWrite(long byteCount) {}
+
+        @Override
         public boolean hasDiskSpace() {
             return true;
         }

@@ -203,6 +203,9 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     @Override
+    public void recordDiskWrite(long byteCount) {}
+
+    @Override
     public boolean hasDiskSpace() {
         return true;
     }
