@@ -24,9 +24,11 @@ final class MemberSupervisor {
     private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Time for a group that has outgrown this node's configuration or disk to make contact. */
-    private static final long CONTACT_WAIT_NANOS =
-            FailureTimeouts.scaleMillis(600).toNanos();
+    /**
+     * Time for a group that has outgrown this node's configuration or disk to make contact. It is counted in ticks, because this
+     * process receives no message while it is paused.
+     */
+    private static final int CONTACT_WAIT_TICKS = FailureTimeouts.scaleCount(12);
 
     private final GroupContext group;
     private final MemberLifecycle lifecycle;
@@ -34,11 +36,11 @@ final class MemberSupervisor {
     private final LogMaintenance maintenance;
     private final Set<Member> contacts = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean backgroundTaskRunning = new AtomicBoolean();
-    private final long recoveryStartNanos;
     private volatile RecoveryProbe probe;
     private volatile boolean recovering = true;
     private volatile boolean lost;
     private volatile long lastWarningNanos = System.nanoTime();
+    private int remainingContactTicks;
     private long nextPurgeNanos =
             System.nanoTime() + ThreadLocalRandom.current().nextLong(PURGE_INTERVAL_NANOS);
 
@@ -61,7 +63,7 @@ final class MemberSupervisor {
                 contacts.size() == 1 || (founding && lifecycle.getSummary().isEmpty());
         boolean awaitsContact =
                 mayStartAlone && !group.getHost().stateProvider().isNewGroup(group.getGroupId());
-        recoveryStartNanos = System.nanoTime() + (awaitsContact ? CONTACT_WAIT_NANOS : 0);
+        remainingContactTicks = awaitsContact ? CONTACT_WAIT_TICKS : 0;
     }
 
     boolean isLost() {
@@ -72,7 +74,9 @@ final class MemberSupervisor {
     void onTick() {
         RatisMember member = lifecycle.getMember();
         if (member == null) {
-            if (recovering && System.nanoTime() - recoveryStartNanos > 0) {
+            if (remainingContactTicks > 0) {
+                remainingContactTicks--;
+            } else if (recovering) {
                 runInBackground(this::attemptRecovery, group::reportFatalError);
             }
             return;

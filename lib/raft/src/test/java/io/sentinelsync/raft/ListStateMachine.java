@@ -37,6 +37,9 @@ public final class ListStateMachine implements LogStateMachine {
     volatile Runnable beforeApply = () -> {};
     volatile Runnable beforeInstall = () -> {};
 
+    /** Runs on the host's timer thread, once per tick while the member leads. */
+    volatile Runnable onLeaderTick = () -> {};
+
     private final Path file;
     private final List<Long> hashes = new ArrayList<>();
     private long index;
@@ -121,6 +124,12 @@ public final class ListStateMachine implements LogStateMachine {
     @Override
     public boolean canLead() {
         return canLead;
+    }
+
+    @Override
+    public boolean isBulkLoading() {
+        onLeaderTick.run();
+        return false;
     }
 
     @Override
