@@ -11,4 +11,7 @@ call count. `commitNoOp` is unchanged: the restart rule takes it for proof that 
 
 **Test.** `FullFollowerTest`.
 
+**Still open.** A leader that is elected in this state never becomes ready, because the follower refuses its first entry.
+`FullFollowerTest.leaderThatIsElectedWithOnlyFullFollowerBecomesReady` is expected to fail.
+
 **Cost.** None.

@@ -1,6 +1,7 @@
 package io.sentinelsync.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.core.NodeId;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader whose only reachable follower lacks committed entries and refuses them, because its disk is full. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -47,6 +49,32 @@ class FullFollowerTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The follower refuses the new leader's first entry; see journal/bug-full-follower-blocks-connections.md",
+            withExceptions = AssertionError.class)
+    void leaderThatIsElectedWithOnlyFullFollowerBecomesReady() throws IOException {
+        try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            group.awaitConvergence();
+            leaveOnlyFullFollower(group);
+
+            group.stopNodes(2, 1);
+            group.startNodes(1);
+
+            RatisLog leader = (RatisLog) group.getNode(1).log();
+            await().atMost(TestGroup.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> leader.isLeader() || hasFullFollower(leader));
+            assertThatCode(() -> await().atMost(Duration.ofSeconds(3)).until(leader::isLeader))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    private static boolean hasFullFollower(RatisLog leader) {
+        return leader.getRunningMember().getAppenders().stream()
+                .anyMatch(appender -> appender.getHealth().isDiskFull());
+    }
+
     /** Makes n1 the leader, fills the disk of n0 and cuts off n2. */
     private ReplicatedLog leaveOnlyFullFollower(TestGroup group) {
         network.dropsRequestSilently = request -> false;
@@ -55,9 +83,7 @@ class FullFollowerTest {
         await().atMost(TestGroup.TIMEOUT).until(() -> {
             group.callLeader(log -> log.transferLeadership(new NodeId("n1")));
             group.commitEntries(1, 100);
-            return leader.isLeader()
-                    && leader.getRunningMember().getAppenders().stream()
-                            .anyMatch(appender -> appender.getHealth().isDiskFull());
+            return leader.isLeader() && hasFullFollower(leader);
         });
         network.dropsRequestSilently = request -> request instanceof RaftProtocol.AppendRequest append
                 && append.header().receiver().equals(new NodeId("n2"));

@@ -1,6 +1,7 @@
 package io.sentinelsync.stream.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
@@ -192,6 +194,28 @@ class FeedTest {
         await().during(Duration.ofSeconds(2)).atMost(TIMEOUT).until(events::isEmpty);
         members.get(1).appendEntry(StreamState.STREAMING, "x");
         waitForEvents("x 3");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A bucket feed follows any member that leads; see journal/bug-old-founder-discards-storage.md",
+            withExceptions = AssertionError.class)
+    void keepsBucketFeedAtMemberThatIsAheadOfLeaderWithoutFollower() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        members.get(0).appendEntry(StreamState.STREAMING, "x");
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2");
+        events.clear();
+
+        // The intact member awaits an election, while the founder leads alone from an old disk.
+        leader = null;
+        members.get(1).ownLeader = new NodeId("b");
+
+        assertThatCode(() -> await().during(TIMEOUT)
+                        .atMost(TIMEOUT.multipliedBy(2))
+                        .failFast(() -> assertThat(events).isEmpty())
+                        .until(events::isEmpty))
+                .doesNotThrowAnyException();
     }
 
     @Test
