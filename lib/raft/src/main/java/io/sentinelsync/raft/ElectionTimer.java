@@ -61,6 +61,11 @@ final class ElectionTimer {
         if (known == null || known.term() != term) {
             lastLeader = new Leader(RatisPeers.toPeerId(leader.id()), leader.address(), term);
         }
+        resetTicks();
+    }
+
+    /** Records that the group has a leader, which can be this member. */
+    synchronized void resetTicks() {
         silentTicks.set(0);
         deferredUntilTick = 0;
         wonUntilTick = 0;
@@ -106,11 +111,13 @@ final class ElectionTimer {
     }
 
     /**
-     * Returns whether this member must not campaign yet, because its state machine declines leadership. It campaigns if no
-     * other member wins, because it may have the only complete log, or all members may decline.
+     * Returns whether this member must not campaign yet, because its host or its state machine declines leadership. It
+     * campaigns if no other member wins, because it may have the only complete log, or all members may decline.
      */
     boolean isDeclining() {
-        return !isElectionOverdue() && !member.getGroup().getStateMachine().canLead();
+        return !isElectionOverdue()
+                && !(member.getHost().acceptsLeadership().get()
+                        && member.getGroup().getStateMachine().canLead());
     }
 
     /** Returns whether several elections could have ended since the last message of a leader. */

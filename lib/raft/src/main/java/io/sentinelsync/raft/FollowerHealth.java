@@ -13,6 +13,7 @@ final class FollowerHealth {
     private static final long STABILITY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private volatile boolean canLead;
+    private volatile boolean declinesLeadership;
     private volatile boolean syncFast;
     private volatile boolean diskFull;
     private volatile boolean reachesLeader = true;
@@ -27,6 +28,7 @@ final class FollowerHealth {
         long nowNanos = System.nanoTime();
         boolean isFast = nowNanos - sentNanos < SLOW_REPLY_NANOS;
         canLead = reply != null && reply.canLead();
+        declinesLeadership = reply != null && !reply.canLead();
         if (reply != null && reply.body().getResult() != AppendResult.NOT_LEADER) {
             reachesLeader = reply.reachesLeader();
         }
@@ -41,6 +43,11 @@ final class FollowerHealth {
 
     boolean canLead() {
         return canLead;
+    }
+
+    /** Differs from the negation of {@link #canLead} before the first reply and after a failed request. */
+    boolean declinesLeadership() {
+        return declinesLeadership;
     }
 
     boolean isDiskFull() {

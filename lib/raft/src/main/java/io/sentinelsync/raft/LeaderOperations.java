@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +43,11 @@ final class LeaderOperations {
 
     /** Leaves the followers their election timer and one timeout of Ratis's. */
     private static final Duration HAND_OVER_CAMPAIGN_DELAY = FailureTimeouts.scaleMillis(2000);
+
+    /** Not scaled, because it must fit into the timeout of a node's stop. */
+    private static final long STOP_RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long STOP_RETRY_DELAY_MILLIS = 20;
 
     private final RatisMember member;
     private final RaftServer.Division division;
@@ -196,6 +202,14 @@ final class LeaderOperations {
                 .orElseGet(() -> completedFuture(null));
     }
 
+    /**
+     * Repeats {@link #handOverLeadership} while this member leads or campaigns and another voter may become able to take over. One
+     * attempt does nothing just after an election, during another transfer, or while the followers' replies are late. Never fails.
+     */
+    CompletableFuture<Void> handOverBeforeStop() {
+        return retryHandOver(System.nanoTime() + STOP_RETRY_WINDOW_NANOS);
+    }
+
     /** Steps down, and sends no vote request for {@code campaignDelay}. */
     CompletableFuture<Void> stepDown(Duration campaignDelay) {
         member.deferCampaign(campaignDelay);
@@ -206,6 +220,33 @@ final class LeaderOperations {
         return runBlocking(
                 RaftError.LEADERSHIP_TRANSFER_FAILED,
                 () -> checkReply(division.getRaftServer().transferLeadership(createTransferRequest(null))));
+    }
+
+    private CompletableFuture<Void> retryHandOver(long deadlineNanos) {
+        if (!needsHandOver() || System.nanoTime() - deadlineNanos > 0) {
+            return completedFuture(null);
+        }
+        return handOverLeadership()
+                .exceptionally(failure -> null)
+                .thenCompose(attempted -> needsHandOver()
+                        ? new CompletableFuture<Long>()
+                                .completeOnTimeout(deadlineNanos, STOP_RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                                .thenCompose(this::retryHandOver)
+                        : completedFuture(null));
+    }
+
+    private boolean needsHandOver() {
+        return member.isRunning()
+                && !division.getInfo().isFollower()
+                && listVoters().stream().anyMatch(this::isPossibleSuccessor);
+    }
+
+    private boolean isPossibleSuccessor(Member voter) {
+        return !voter.id().equals(member.getHost().self().id())
+                && !member.getHost().rpc().isDisconnected(voter.address())
+                && member.getAppenders().stream()
+                        .noneMatch(appender -> appender.getMember().id().equals(voter.id())
+                                && appender.getHealth().declinesLeadership());
     }
 
     /**

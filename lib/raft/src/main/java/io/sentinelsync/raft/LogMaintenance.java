@@ -42,6 +42,7 @@ final class LogMaintenance {
             member.getElectionTimer().onTick();
             return;
         }
+        member.getElectionTimer().resetTicks();
         long flushIndex = division.getRaftLog().getFlushIndex();
         long lowestIndex = flushIndex;
         long slowestFollowerIndex = Long.MAX_VALUE;

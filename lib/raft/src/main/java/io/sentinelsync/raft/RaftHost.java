@@ -63,7 +63,10 @@ public interface RaftHost extends AutoCloseable {
     /** Returns the longest time for which a log has had an entry unsynced, as seen by earlier calls. Call it from one thread. */
     long sampleSyncDelayNanos();
 
-    /** Prepares a stop: hands over every group that has a suitable follower and declines later transfers. Never fails. */
+    /**
+     * Prepares a stop: hands over every group, declines later transfers and campaigns only if no other member wins. It
+     * retries for up to 5 s, unless every other voter is disconnected or declines to lead. Never fails.
+     */
     CompletableFuture<Void> handOverLeadership();
 
     @Override

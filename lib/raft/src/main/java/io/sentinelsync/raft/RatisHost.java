@@ -200,8 +200,7 @@ final class RatisHost implements RaftHost {
     public CompletableFuture<Void> handOverLeadership() {
         context.acceptsLeadership().set(false);
         return CompletableFuture.allOf(listOpenLogs()
-                .filter(RatisLog::isLeader)
-                .map(log -> log.handOverLeadership().exceptionally(failure -> null))
+                .map(log -> log.handOverBeforeStop().exceptionally(failure -> null))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -194,6 +194,10 @@ final class RatisLog implements ReplicatedLog {
         return executor.getRunningMember();
     }
 
+    CompletableFuture<Void> handOverBeforeStop() {
+        return callLeader(LeaderOperations::handOverBeforeStop);
+    }
+
     /** Does not block. Called from the host's timer thread only. */
     void onTick() {
         supervisor.onTick();

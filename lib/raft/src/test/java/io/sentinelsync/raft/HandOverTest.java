@@ -1,0 +1,110 @@
+package io.sentinelsync.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sentinelsync.core.NodeId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The hand-over of a host that prepares to stop. */
+@Execution(ExecutionMode.CONCURRENT)
+class HandOverTest {
+    private final FaultyNetwork network = new FaultyNetwork(0);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void repeatsFailedTransfer() throws IOException {
+        try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            group.awaitConvergence();
+            TestGroup.Node leader = group.getNode(group.awaitLeader());
+            var isFirstRequest = new AtomicBoolean(true);
+            network.dropsRequestSilently =
+                    request -> request instanceof RaftProtocol.ElectionRequest && isFirstRequest.getAndSet(false);
+
+            leader.host().handOverLeadership().join();
+
+            assertThat(group.getNode(group.awaitLeader())).isNotSameAs(leader);
+            assertThat(isRatisLeader(leader)).isFalse();
+        }
+    }
+
+    @Test
+    void campaignsAfterHandOverOnlyWhenElectionIsOverdue() throws IOException {
+        try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            group.awaitConvergence();
+            group.getNode(0).host().handOverLeadership().join();
+            group.awaitConvergence();
+            ElectionTimer timer = getElectionTimer(group.getNode(0));
+            var isOverdueAtFirstRequest = new CompletableFuture<Boolean>();
+
+            network.dropsRequestSilently = request -> {
+                if (isVoteRequestOfFirstMember(request)) {
+                    isOverdueAtFirstRequest.complete(timer.isElectionOverdue());
+                }
+                return true;
+            };
+
+            assertThat(isOverdueAtFirstRequest)
+                    .succeedsWithin(TestGroup.TIMEOUT)
+                    .isEqualTo(true);
+        }
+    }
+
+    @Test
+    void winnerOfOverdueElectionResetsElectionTimer() throws IOException {
+        network.dropsRequestSilently = request -> request instanceof RaftProtocol.VoteRequest;
+        try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            ElectionTimer timer = await().atMost(TestGroup.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> getElectionTimer(group.getNode(0)), ElectionTimer::isElectionOverdue);
+
+            network.dropsRequestSilently =
+                    request -> request instanceof RaftProtocol.VoteRequest && !isVoteRequestOfFirstMember(request);
+
+            assertThat(group.awaitLeader()).isZero();
+            await().atMost(TestGroup.TIMEOUT).until(() -> !timer.isElectionOverdue());
+        }
+    }
+
+    @Test
+    void doesNotWaitForFollowersThatDecline() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            IntStream.range(0, 3).forEach(index -> group.getNode(index).state().canLead = false);
+
+            await().atMost(TestGroup.TIMEOUT).until(() -> {
+                TestGroup.Node leader = group.getNode(group.awaitLeader());
+                CompletableFuture<Void> handOver = ((RatisLog) leader.log()).handOverBeforeStop();
+                return handOver.isDone() && isRatisLeader(leader);
+            });
+        }
+    }
+
+    private static ElectionTimer getElectionTimer(TestGroup.Node node) {
+        return ((RatisLog) node.log()).getRunningMember().getElectionTimer();
+    }
+
+    private static boolean isVoteRequestOfFirstMember(Object request) {
+        return request instanceof RaftProtocol.VoteRequest vote
+                && vote.header().sender().id().equals(new NodeId("n0"));
+    }
+
+    /** Unlike {@link ReplicatedLog#isLeader}, this also holds during a transfer. */
+    private static boolean isRatisLeader(TestGroup.Node node) {
+        return ((RatisLog) node.log())
+                .getRunningMember()
+                .getDivision()
+                .getInfo()
+                .isLeader();
+    }
+}
