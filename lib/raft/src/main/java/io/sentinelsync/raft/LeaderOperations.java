@@ -196,7 +196,7 @@ final class LeaderOperations {
                 .max(Comparator.comparing((PipelinedAppender appender) ->
                                 appender.getHealth().isStable())
                         .thenComparing(PipelinedAppender::getMatchIndex))
-                .map(appender -> delaysConfiguration(appender)
+                .map(appender -> delaysConfiguration(appender) || hasUnappliedFirstEntry()
                         ? stepDown(HAND_OVER_CAMPAIGN_DELAY)
                         : transferLeadership(appender.getMember().id()))
                 .orElseGet(() -> completedFuture(null));
@@ -256,6 +256,14 @@ final class LeaderOperations {
     private boolean delaysConfiguration(PipelinedAppender follower) {
         long index = division.getRaftConf().getLogEntryIndex();
         return follower.getMatchIndex() >= index && division.getRaftLog().getFlushIndex() < index;
+    }
+
+    /** Returns whether the first entry of this term is committed, and only this leader's state machine keeps it from being ready. */
+    private boolean hasUnappliedFirstEntry() {
+        return division.getRaftLog().getLastCommittedIndex()
+                        >= division.getRaftConf().getLogEntryIndex()
+                && division.getInfo().isLeader()
+                && !division.getInfo().isLeaderReady();
     }
 
     /** Requires a majority of both halves of a joint configuration. */

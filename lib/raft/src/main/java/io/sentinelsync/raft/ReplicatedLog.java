@@ -66,8 +66,8 @@ public interface ReplicatedLog extends AutoCloseable {
     CompletableFuture<Void> transferLeadership(NodeId target);
 
     /**
-     * Transfers leadership to the most suitable follower; does nothing if none can take it. A leader whose own disk delays
-     * its first entry or a configuration steps down instead.
+     * Transfers leadership to the most suitable follower; does nothing if none can take it. A leader whose own disk or
+     * state machine delays its first entry or a configuration steps down instead.
      */
     CompletableFuture<Void> handOverLeadership();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,34 @@ class ElectionTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void leaderThatIsNotReadyStepsDownAtHandOver() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            int blocked = (group.awaitLeader() + 1) % 3;
+            RatisLog blockedLog = (RatisLog) group.getNode(blocked).log();
+            var applyGate = new CompletableFuture<Boolean>();
+            group.getNode(blocked).state().beforeApply = applyGate::join;
+            try {
+                group.callLeader(log -> log.append(Bytes.fromUtf8("entry")));
+                await().atMost(TestGroup.TIMEOUT).until(() -> {
+                    group.findLeader()
+                            .ifPresent(leader ->
+                                    group.getNode(leader).log().transferLeadership(new NodeId("n" + blocked)));
+                    return blockedLog.getRunningMember().getDivision().getInfo().isLeader();
+                });
+                assertThat(blockedLog.isLeader()).isFalse();
+
+                await().atMost(TestGroup.TIMEOUT).until(() -> {
+                    blockedLog.handOverLeadership();
+                    return group.findLeader().isPresent();
+                });
+            } finally {
+                applyGate.complete(true);
+            }
+        }
+    }
 
     @Test
     void leaderWhoseFirstEntryIsNeverSyncedStepsDown() throws IOException {
