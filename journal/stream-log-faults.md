@@ -27,8 +27,7 @@ The logs of those runs showed two faults that no check covers:
 
 - **A starting node could refuse a call with `RPC_VERSION_UNSUPPORTED`** (twice), when it registered the handler between two lookups. It now answers `RPC_UNAVAILABLE`. No test forces that race.
 - **Two threads of Ratis wrote a member's term file at once** (once), and one write failed. In Ratis 3.3.1, `LeaderElection` synchronizes on a wrapper of the server instead of the server, so a candidate
-  can start a term while it answers another candidate. This is left as it is, on an argument from reading the source. The answer makes the member a follower under the real lock, and `changeToLeader` checks
-  the role under that lock, so the member does not count its vote for itself, unless its election thread stalls until it has become a candidate again, 250 ms or more. A vote that the file loses is covered by the restart rule, which trusts no disk. The cost is one failed round of an election.
+  can start a term while it answers another candidate. [bug-election-with-stale-votes.md](bug-election-with-stale-votes.md) has the consequences and the fix.
 
 The first version failed on every seed, because the test was wrong: it expected the requests of the entry that ends a snapshot in that entry's gap, and a feed sends them in the next push.
 

@@ -90,6 +90,13 @@ final class MemberSupervisor {
                         group::reportFatalError);
                 return;
             }
+            if (member.isElectedWithoutMajority()) {
+                runInBackground(
+                        () -> executor.runLifecycleStep(() -> restartAfterStaleElection(member))
+                                .join(),
+                        group::reportFatalError);
+                return;
+            }
             if (member.isElectedWithShortLog()) {
                 runInBackground(
                         () -> executor.runLifecycleStep(() -> discardDivergedLog(member))
@@ -177,6 +184,13 @@ final class MemberSupervisor {
             if (!member.hasBeenOutsideConfiguration()) {
                 throw new IOException("Ratis closed the server after an internal error");
             }
+            lifecycle.restartServer();
+        }
+    }
+
+    private void restartAfterStaleElection(RatisMember member) throws IOException {
+        if (member.equals(lifecycle.getMember()) && !group.isStopped()) {
+            LOG.warn("Restarting the member of {}: it was elected with the votes of an earlier term", group);
             lifecycle.restartServer();
         }
     }

@@ -14,7 +14,9 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
@@ -41,6 +43,7 @@ final class RatisMember {
     private volatile long replicatedIndex;
     private volatile boolean stopping;
     private volatile boolean electedWithShortLog;
+    private volatile boolean electedWithoutMajority;
 
     /** {@code initialVoters} is the configuration of an empty log; without any, the member waits for a leader. */
     RatisMember(
@@ -102,6 +105,7 @@ final class RatisMember {
     boolean isRunning() {
         return !stopping
                 && !electedWithShortLog
+                && !electedWithoutMajority
                 && !group.isStopped()
                 && division.getInfo().isAlive();
     }
@@ -178,13 +182,39 @@ final class RatisMember {
     /**
      * Silences a member that won an election before it had caught up. That needs no vote request, which could be refused,
      * while it replays a part of the log in which it was the sole voter.
+     *
+     * <p>Throws if the votes are of an earlier term, which Ratis does not check under its server lock. The exception keeps Ratis
+     * from appending the term's first entry and leaves its server unusable until it is restarted.
      */
     void checkElection() {
+        long term = division.getInfo().getCurrentTerm();
+        if (!hasVoteMajority(term)) {
+            electedWithoutMajority = true;
+            throw new IllegalStateException("The member of %s has no majority in term=%d.".formatted(group, term));
+        }
         if (!isCaughtUp()) {
             electedWithShortLog = true;
         } else if (group.isUnverified()) {
-            group.getEvidence().recordLogEnd(getLastEntry(), division.getInfo().getCurrentTerm());
+            group.getEvidence().recordLogEnd(getLastEntry(), term);
         }
+    }
+
+    /** Ratis needs no vote for a sole voter that is adding a second one. */
+    private boolean hasVoteMajority(long term) {
+        RaftConfiguration configuration = division.getRaftConf();
+        long voteCount = configuration.getCurrentPeers().stream()
+                .map(RaftPeer::getId)
+                .filter(voter -> voter.equals(division.getId()) || transport.hasGrantedVote(voter, term))
+                .count();
+        return 2 * voteCount > configuration.getCurrentPeers().size()
+                || configuration.getPreviousPeers().stream()
+                        .map(RaftPeer::getId)
+                        .toList()
+                        .equals(List.of(division.getId()));
+    }
+
+    boolean isElectedWithoutMajority() {
+        return electedWithoutMajority;
     }
 
     boolean isElectedWithShortLog() {

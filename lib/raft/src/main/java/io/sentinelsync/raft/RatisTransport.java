@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     private final RatisMember member;
     private final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+
+    /** The latest term in which each voter has voted for this member. */
+    private final Map<RaftPeerId, Long> grantedVoteTerms = new ConcurrentHashMap<>();
 
     RatisTransport(RatisMember member) {
         this.member = member;
@@ -74,7 +78,14 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         if (reply.unverified() && member.getDivision().getInfo().isCandidate()) {
             member.getGroup().setUnverified(true);
         }
+        if (!request.getPreVote() && reply.body().getServerReply().getSuccess()) {
+            grantedVoteTerms.merge(RatisPeers.toPeerId(voter.id()), request.getCandidateTerm(), Math::max);
+        }
         return reply.body();
+    }
+
+    boolean hasGrantedVote(RaftPeerId voter, long term) {
+        return grantedVoteTerms.getOrDefault(voter, -1L) == term;
     }
 
     @Override

@@ -44,7 +44,7 @@ class RatisInternalsTest {
                 Arguments.of(
                         "impl/LeaderElection",
                         "3db2dcdb9351",
-                        "RatisTransport: a candidate awaits its calls, ignores the vote of an empty member, and leads only if it is still a candidate under the server lock"),
+                        "RatisTransport: a candidate awaits its calls, ignores the vote of an empty member, and leads only if it is still a candidate under the server lock, where RatisMember checks its votes"),
                 Arguments.of(
                         "impl/VoteContext",
                         "6ac1abcc18dd",
