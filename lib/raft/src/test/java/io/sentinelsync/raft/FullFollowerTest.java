@@ -8,6 +8,7 @@ import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -68,6 +69,21 @@ class FullFollowerTest {
                     .until(() -> leader.isLeader() || hasFullFollower(leader));
             assertThatCode(() -> await().atMost(Duration.ofSeconds(3)).until(leader::isLeader))
                     .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void followersReportSizeOfAcceptedEntries() throws IOException {
+        int entryBytes = 1_000_000;
+        try (var group = new TestGroup(directory, 3)) {
+            group.commitEntries(1, entryBytes);
+            group.awaitConvergence();
+
+            assertThat(IntStream.range(0, 3)
+                            .mapToLong(index ->
+                                    group.getNode(index).state().diskWriteBytes.get()))
+                    .filteredOn(byteCount -> byteCount >= entryBytes)
+                    .hasSizeGreaterThanOrEqualTo(2);
         }
     }
 

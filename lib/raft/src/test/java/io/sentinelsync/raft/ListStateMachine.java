@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 
@@ -39,6 +40,8 @@ public final class ListStateMachine implements LogStateMachine {
 
     /** Runs on the host's timer thread, once per tick while the member leads. */
     volatile Runnable onLeaderTick = () -> {};
+
+    final AtomicLong diskWriteBytes = new AtomicLong();
 
     private final Path file;
     private final List<Long> hashes = new ArrayList<>();
@@ -130,6 +133,11 @@ public final class ListStateMachine implements LogStateMachine {
     public boolean isBulkLoading() {
         onLeaderTick.run();
         return false;
+    }
+
+    @Override
+    public void recordDiskWrite(long byteCount) {
+        diskWriteBytes.addAndGet(byteCount);
     }
 
     @Override
