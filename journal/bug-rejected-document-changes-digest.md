@@ -5,6 +5,7 @@
   A stream that changed between the two before the next sentinel event computed another digest of the repeated events, and would re-snapshot.
 - **Cause.** A document without rows had the hash of a deletion, but a rejected one, which has no rows either, had the hash of its content.
 - **Fix.** From feature level 5, both have the hash of a deletion. The log stores the digest, so earlier levels keep the old hash.
+- **A bug in the first fix.** Another tester showed a re-snapshot at the upgrade itself, when a position with the old digest was resumed at level 5. `PositionTracker` now computes both digests and accepts either.
 - **Test.** `RejectedDocumentDigestTest`. Its first case fails with the old hash.
-- **Cost.** The digest no longer distinguishes a rejected version from a deletion. A cursor that reopens while the level is raised, with a rejected document since the last sentinel event, causes one re-snapshot.
+- **Cost.** The digest no longer distinguishes a rejected version from a deletion.
   Whether such a document counts as rejected still depends on the cursor.

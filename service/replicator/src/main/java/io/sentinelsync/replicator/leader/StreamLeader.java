@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ConfirmationStage;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
@@ -237,6 +238,11 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
                         () -> source.checkCatalog(keys), context.resources().getBlockingPool()),
                 (reply, nowNanos) -> protocol.onCheckCompleted(checkId, reply, nowNanos),
                 (failure, nowNanos) -> protocol.onCheckFailed(checkId, failure, nowNanos));
+    }
+
+    @Override
+    public boolean hasFeatureLevel5() {
+        return context.cluster().metadata().getView().isEnabled(FeatureLevel.LEVEL_5);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.sentinelsync.replicator.leader;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
@@ -67,7 +66,6 @@ public final class StreamSource {
                 .withEpochExtension((event, latest) -> isRecoveryUnverified.getAsBoolean()
                         ? context.sentinel().adoptLostCounters(event).join()
                         : latest)
-                .withRejectionsHashedAsDeletions(() -> metadata.getView().isEnabled(FeatureLevel.LEVEL_5))
                 .withCompression(new RowCompressor(
                         streamId, metadata, context.resources().getBlockingPool())::compressRow);
     }

@@ -24,7 +24,6 @@ import io.sentinelsync.stream.compression.RowCompressor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,41 +53,33 @@ public final class DocumentEvaluator {
 
     private final RowRules rules;
     private final RowCompression compression;
-    private final BooleanSupplier hashesRejectionAsDeletion;
     private final Supplier<SentinelEpoch> localEpoch;
     private final Function<ParsedSentinel, SentinelEpoch> latestEpoch;
 
     /** {@code localEpoch} can be stale; {@code latestEpoch} is linearizable and is called only when that matters. */
     public DocumentEvaluator(RowRules rules, Supplier<SentinelEpoch> localEpoch, Supplier<SentinelEpoch> latestEpoch) {
-        this(rules, RowCompression.NONE, () -> true, localEpoch, event -> latestEpoch.get());
+        this(rules, RowCompression.NONE, localEpoch, event -> latestEpoch.get());
     }
 
     private DocumentEvaluator(
             RowRules rules,
             RowCompression compression,
-            BooleanSupplier hashesRejectionAsDeletion,
             Supplier<SentinelEpoch> localEpoch,
             Function<ParsedSentinel, SentinelEpoch> latestEpoch) {
         this.rules = rules;
         this.compression = compression;
-        this.hashesRejectionAsDeletion = hashesRejectionAsDeletion;
         this.localEpoch = localEpoch;
         this.latestEpoch = latestEpoch;
     }
 
     public DocumentEvaluator withCompression(RowCompression rowCompression) {
-        return new DocumentEvaluator(rules, rowCompression, hashesRejectionAsDeletion, localEpoch, latestEpoch);
-    }
-
-    /** While {@code isEnabled} is false, a rejected document has the content hash that releases before feature level 5 expect. */
-    public DocumentEvaluator withRejectionsHashedAsDeletions(BooleanSupplier isEnabled) {
-        return new DocumentEvaluator(rules, compression, isEnabled, localEpoch, latestEpoch);
+        return new DocumentEvaluator(rules, rowCompression, localEpoch, latestEpoch);
     }
 
     /** Returns an evaluator that passes an event which is ahead of the latest epoch record to {@code extendEpoch}, and uses its result. */
     public DocumentEvaluator withEpochExtension(
             BiFunction<SentinelDocument, SentinelEpoch, SentinelEpoch> extendEpoch) {
-        return new DocumentEvaluator(rules, compression, hashesRejectionAsDeletion, localEpoch, event -> {
+        return new DocumentEvaluator(rules, compression, localEpoch, event -> {
             SentinelEpoch latest = latestEpoch.apply(event);
             return event instanceof SentinelDocument document && document.getCheckpointCounter() > latest.ceiling()
                     ? extendEpoch.apply(document, latest)
@@ -160,9 +151,7 @@ public final class DocumentEvaluator {
                 throw e;
             }
             Bytes rejection = IndexRecords.encodeRejection(Ascii.truncate(e.getMessage(), MAX_CAUSE_LENGTH, "..."));
-            // A cursor's filter can exclude the document by a later condition, and then reports a deletion.
-            long contentHash =
-                    hashesRejectionAsDeletion.getAsBoolean() ? keyHash : combineHashes(keyHash, bson.computeHash());
+            long contentHash = combineHashes(keyHash, bson.computeHash());
             return new EvaluatedDocument(collection, indexKey, List.of(), rejection, contentHash);
         }
     }

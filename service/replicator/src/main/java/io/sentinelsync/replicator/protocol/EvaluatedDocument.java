@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ public record EvaluatedDocument(
     public EvaluatedDocument(
             String collection, Bytes indexKey, List<Row> rows, @Nullable Bytes indexRecord, long contentHash) {
         this(collection, indexKey, rows, indexRecord, contentHash, false);
+    }
+
+    /** Hashes a rejected version like a deletion, which a cursor reports instead if its filter excludes the document. */
+    long computeCursorIndependentHash() {
+        return IndexRecords.isRejection(indexRecord) ? indexKey.computeHash() : contentHash;
     }
 
     EvaluatedDocument asInsert() {

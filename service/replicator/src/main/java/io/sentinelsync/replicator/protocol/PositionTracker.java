@@ -9,6 +9,7 @@ import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ResumeToken;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,21 +36,38 @@ final class PositionTracker {
 
     private record ReceivedToken(ResumeToken token, long receivedAtNanos) {}
 
+    /** A position does not say which of the two it has, because the feature level can rise at any time. */
+    private record Digests(long beforeLevel5, long fromLevel5) {
+        static final Digests EMPTY = new Digests(0, 0);
+
+        Digests addEvent(long contentHash, long cursorIndependentHash) {
+            return new Digests(
+                    DocumentEvaluator.combineHashes(beforeLevel5, contentHash),
+                    DocumentEvaluator.combineHashes(fromLevel5, cursorIndependentHash));
+        }
+
+        boolean matches(Digests other) {
+            return beforeLevel5 == other.beforeLevel5 || fromLevel5 == other.fromLevel5;
+        }
+    }
+
+    private final BooleanSupplier hasFeatureLevel5;
     private Phase phase = Phase.ANCHORING;
     private @Nullable ReceivedToken resumeToken;
     private @Nullable ReceivedToken lastToken;
     private @Nullable SentinelId lastSentinel;
     private long eventCount;
-    private long eventDigest;
+    private Digests eventDigests = Digests.EMPTY;
     private long skippedCount;
-    private long skippedDigest;
+    private Digests skippedDigests = Digests.EMPTY;
 
-    PositionTracker(@Nullable ResumePosition logged, long nowNanos) {
+    PositionTracker(@Nullable ResumePosition logged, BooleanSupplier hasFeatureLevel5, long nowNanos) {
+        this.hasFeatureLevel5 = hasFeatureLevel5;
         if (logged != null) {
             resumeToken = new ReceivedToken(logged.token(), nowNanos);
             lastSentinel = logged.sentinel();
             eventCount = logged.eventCount();
-            eventDigest = logged.eventDigest();
+            eventDigests = new Digests(logged.eventDigest(), logged.eventDigest());
         }
     }
 
@@ -62,7 +80,7 @@ final class PositionTracker {
         }
         phase = Phase.SEEKING;
         skippedCount = 0;
-        skippedDigest = 0;
+        skippedDigests = Digests.EMPTY;
         return new ResumePoint(resumeToken.token(), requireNonNull(lastSentinel));
     }
 
@@ -74,13 +92,14 @@ final class PositionTracker {
     }
 
     /** Observes a document event or the discontinuity of a collection. */
-    Action observeChange(long contentHash) {
+    Action observeChange(long contentHash, long cursorIndependentHash) {
         if (phase == Phase.SKIPPING) {
-            skippedDigest = DocumentEvaluator.combineHashes(skippedDigest, contentHash);
+            skippedDigests = skippedDigests.addEvent(contentHash, cursorIndependentHash);
             if (++skippedCount == eventCount) {
-                if (skippedDigest != eventDigest) {
+                if (!skippedDigests.matches(eventDigests)) {
                     return Action.RESNAPSHOT;
                 }
+                eventDigests = skippedDigests;
                 phase = Phase.FOLLOWING;
             }
             return Action.DISCARD;
@@ -90,7 +109,7 @@ final class PositionTracker {
             return Action.DISCARD;
         }
         eventCount++;
-        eventDigest = DocumentEvaluator.combineHashes(eventDigest, contentHash);
+        eventDigests = eventDigests.addEvent(contentHash, cursorIndependentHash);
         return Action.APPLY;
     }
 
@@ -110,11 +129,12 @@ final class PositionTracker {
         lastToken = new ReceivedToken(token, nowNanos);
         lastSentinel = sentinel;
         eventCount = 0;
-        eventDigest = 0;
+        eventDigests = Digests.EMPTY;
     }
 
     @Nullable
     ResumePosition getPosition() {
+        long eventDigest = hasFeatureLevel5.getAsBoolean() ? eventDigests.fromLevel5() : eventDigests.beforeLevel5();
         return resumeToken == null
                 ? null
                 : new ResumePosition(resumeToken.token(), requireNonNull(lastSentinel), eventCount, eventDigest);

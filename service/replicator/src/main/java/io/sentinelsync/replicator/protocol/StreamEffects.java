@@ -52,6 +52,9 @@ public interface StreamEffects {
     /** Returns whether the feature level allows compressed entries, and a scan plan with channels. */
     boolean hasFeatureLevel2();
 
+    /** Returns whether every member accepts a position whose digest counts a rejected document as deleted. */
+    boolean hasFeatureLevel5();
+
     /** Appends entries in call order. After a failure or a rejection, the caller discards the protocol instance. */
     void appendEntry(Bytes entry, boolean answersRequests);
 

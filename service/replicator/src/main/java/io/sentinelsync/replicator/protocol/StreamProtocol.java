@@ -89,7 +89,7 @@ public final class StreamProtocol {
         index = new IndexOverlay(appliedIndex);
         sequencer = new Sequencer(ruleSet, applied.progress(), index);
         log = new LogWriter(applied, sequencer, index, effects);
-        position = new PositionTracker(applied.progress().position(), nowNanos);
+        position = new PositionTracker(applied.progress().position(), effects::hasFeatureLevel5, nowNanos);
         cursor = new CursorSupervisor(
                 cursorId -> effects.openCursor(cursorId, position.beginCursor()),
                 effects::closeCursor,
@@ -353,7 +353,7 @@ public final class StreamProtocol {
     }
 
     private void handleDocument(EvaluatedDocument document, long nowNanos) {
-        switch (position.observeChange(document.contentHash())) {
+        switch (position.observeChange(document.contentHash(), document.computeCursorIndependentHash())) {
             case APPLY -> {
                 scanner.applyChange(document);
                 rescanReplacedCollections(nowNanos);
@@ -375,7 +375,8 @@ public final class StreamProtocol {
             handleLostPosition(cause, nowNanos);
             return;
         }
-        switch (position.observeChange(event.computeHash())) {
+        long hash = event.computeHash();
+        switch (position.observeChange(hash, hash)) {
             case APPLY -> snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
             case RESNAPSHOT -> handleMismatch(nowNanos);
             case DISCARD -> {}

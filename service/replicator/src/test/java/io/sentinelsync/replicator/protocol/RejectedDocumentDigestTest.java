@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexRecords;
+import io.sentinelsync.replicator.log.ResumePosition;
+import io.sentinelsync.replicator.protocol.PositionTracker.Action;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.ResumeToken;
+import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
@@ -24,30 +29,64 @@ class RejectedDocumentDigestTest {
     private static final DocumentKey KEY = DocumentKey.fromBsonValue(new BsonInt32(1));
     private static final Bytes DOCUMENT =
             RawBson.encodeDocument(BsonDocument.parse("{_id: 1, details: 'not JSON', status: 'closed'}"));
+    private static final ResumeToken TOKEN = new ResumeToken(Bytes.EMPTY);
+    private static final SentinelDocument SENTINEL = new SentinelDocument(1, 2, 3, List.of(), List.of());
 
     private final DocumentEvaluator evaluator = new DocumentEvaluator(RULES::evaluateDocument, null, null);
+    private final EvaluatedDocument rejected = evaluator.evaluateDocument("orders", KEY, DOCUMENT);
+    private final EvaluatedDocument deleted = evaluator.evaluateDocument("orders", KEY, null);
+    private boolean hasFeatureLevel5 = true;
 
     @Test
-    void hashesRejectedDocumentLikeWriteThatCursorExcludes() {
-        DocumentEvaluator current = evaluator.withRejectionsHashedAsDeletions(() -> true);
+    void resumesOnCursorThatExcludesRejectedDocument() {
         assertThat(RULES.mayYieldRows("orders", DOCUMENT)).isTrue();
         assertThat(RULES.getScanFilter("orders")).containsOnlyKeys("status");
-
-        EvaluatedDocument rejected = current.evaluateDocument("orders", KEY, DOCUMENT);
-
         assertThat(IndexRecords.isRejection(rejected.indexRecord())).isTrue();
-        assertThat(rejected.contentHash())
-                .isEqualTo(current.evaluateDocument("orders", KEY, null).contentHash());
+
+        assertThat(observeChange(resumeAt(applyRejectedDocument()), deleted)).isEqualTo(Action.DISCARD);
     }
 
     @Test
-    void keepsHashOfEarlierFeatureLevels() {
-        long deletionHash = evaluator.evaluateDocument("orders", KEY, null).contentHash();
+    void logsDigestOfEarlierReleasesBelowLevel5() {
+        hasFeatureLevel5 = false;
 
-        assertThat(evaluator
-                        .withRejectionsHashedAsDeletions(() -> false)
-                        .evaluateDocument("orders", KEY, DOCUMENT)
-                        .contentHash())
-                .isEqualTo(DocumentEvaluator.combineHashes(deletionHash, DOCUMENT.computeHash()));
+        long contentHash = DocumentEvaluator.combineHashes(deleted.contentHash(), DOCUMENT.computeHash());
+        assertThat(applyRejectedDocument().eventDigest()).isEqualTo(DocumentEvaluator.combineHashes(0, contentHash));
+    }
+
+    @Test
+    void resumesAtLevel5FromEarlierPositionAndConvertsIt() {
+        hasFeatureLevel5 = false;
+        ResumePosition logged = applyRejectedDocument();
+        hasFeatureLevel5 = true;
+        PositionTracker tracker = resumeAt(logged);
+
+        assertThat(observeChange(tracker, rejected)).isEqualTo(Action.DISCARD);
+        assertThat(tracker.getPosition()).isEqualTo(applyRejectedDocument()).isNotEqualTo(logged);
+    }
+
+    @Test
+    void refusesReplayWithAnotherKey() {
+        EvaluatedDocument other =
+                evaluator.evaluateDocument("orders", DocumentKey.fromBsonValue(new BsonInt32(2)), null);
+
+        assertThat(observeChange(resumeAt(applyRejectedDocument()), other)).isEqualTo(Action.RESNAPSHOT);
+    }
+
+    private ResumePosition applyRejectedDocument() {
+        PositionTracker tracker = resumeAt(new ResumePosition(TOKEN, SENTINEL.getId(), 0, 0));
+        assertThat(observeChange(tracker, rejected)).isEqualTo(Action.APPLY);
+        return tracker.getPosition();
+    }
+
+    private PositionTracker resumeAt(ResumePosition position) {
+        var tracker = new PositionTracker(position, () -> hasFeatureLevel5, 0);
+        tracker.beginCursor();
+        tracker.observeSentinel(new StreamEvent.Sentinel(TOKEN, SENTINEL, null), false, 0);
+        return tracker;
+    }
+
+    private static Action observeChange(PositionTracker tracker, EvaluatedDocument document) {
+        return tracker.observeChange(document.contentHash(), document.computeCursorIndependentHash());
     }
 }
