@@ -34,6 +34,7 @@ import io.sentinelsync.ingest.protocol.AsyncSource;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.protocol.IngestEnvironment;
 import io.sentinelsync.ingest.protocol.SourceReader;
+import io.sentinelsync.ingest.protocol.SpoolMethods;
 import io.sentinelsync.ingest.protocol.SpoolNode;
 import io.sentinelsync.ingest.protocol.SpoolSettings;
 import io.sentinelsync.ingest.protocol.SpoolStatus;
@@ -150,7 +151,9 @@ public final class IngestService implements AutoCloseable {
         directory = new SpoolDirectory(settings.directory());
         provisionalSegments = new ProvisionalSegments(directory, settings.directory());
         if (unconfirmedMetadata == null) {
-            SpoolNode.registerHandlers(cluster.rpc()::register, this::getSpoolNode);
+            SpoolMethods.Registry registry = cluster.rpc()::register;
+            // A read can wait in the spool while the reader reconnects.
+            SpoolNode.registerHandlers(registry.withReplyCheck(this::checkEventsVerified), this::getSpoolNode);
         }
         subscription = cluster.metadata().subscribe(metadataView -> executor.execute(this::reconcileSpool));
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
@@ -182,12 +185,16 @@ public final class IngestService implements AutoCloseable {
         provisionalSegments.deleteSegments();
     }
 
-    private SpoolNode getSpoolNode() {
+    private void checkEventsVerified() {
         if (sentinel.hasUnverifiedEvents()) {
             throw new ServiceException(
                     SpoolError.SPOOL_UNAVAILABLE,
                     "The node %s has not verified its connection to the source.".formatted(cluster.nodeId()));
         }
+    }
+
+    private SpoolNode getSpoolNode() {
+        checkEventsVerified();
         return Optional.ofNullable(running).orElseThrow(() -> createNoSpoolError(cluster.nodeId()));
     }
 

@@ -3,6 +3,7 @@ package io.sentinelsync.source;
 import io.sentinelsync.core.Bytes;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,16 @@ public interface SentinelStore {
      * Increments the counter and sets {@code fields}, if the sentinel has {@code epoch} and
      * {@code minCounter <= counter < ceiling}, and if setting them replaces no other version or cluster.
      *
+     * @param acceptsConnection is called after any wait for a server, and must not block. If it returns false, the bump fails unsent
      * @return the new counter, or empty if the condition did not hold or the epoch or counter is not an integer
      */
-    OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields);
+    OptionalLong bumpSentinel(
+            long epoch, long minCounter, long ceiling, BsonDocument fields, BooleanSupplier acceptsConnection);
+
+    /** Bumps through any connection, so {@code fields} must have no stamp that a stream or client waits for. */
+    default OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
+        return bumpSentinel(epoch, minCounter, ceiling, fields, () -> true);
+    }
 
     /**
      * Writes {@code replacement} if the sentinel still has the epoch, version and cluster of {@code expected}, or is

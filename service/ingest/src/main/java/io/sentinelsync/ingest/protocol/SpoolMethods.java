@@ -264,6 +264,21 @@ public final class SpoolMethods {
     /** Receives the handlers of the methods. */
     public interface Registry {
         <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+
+        /** Returns a registry that runs {@code check} when a reply is ready, and sends its exception instead. */
+        default Registry withReplyCheck(Runnable check) {
+            return new Registry() {
+                @Override
+                public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+                    Registry.this.register(
+                            method,
+                            request -> handler.apply(request).thenApply(reply -> {
+                                check.run();
+                                return reply;
+                            }));
+                }
+            };
+        }
     }
 
     private SpoolMethods() {}

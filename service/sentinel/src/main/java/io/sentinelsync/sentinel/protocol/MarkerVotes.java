@@ -14,7 +14,14 @@ import java.util.Set;
  */
 public record MarkerVotes(Set<NodeId> voters, Set<NodeId> tieBreakers, Map<NodeId, Vote> votes) {
     /** {@code isVerified} tells that the voter has passed this check itself since it last connected to the source. */
-    public record Vote(boolean hasMarker, boolean isVerified) {}
+    public record Vote(boolean hasMarker, boolean isVerified, boolean abstains) {
+        /** The vote of a node that is configured for an unrelated database. It does not count as a voter. */
+        public static final Vote ABSTENTION = new Vote(false, false, true);
+
+        public Vote(boolean hasMarker, boolean isVerified) {
+            this(hasMarker, isVerified, false);
+        }
+    }
 
     /** A verified node stands for the majority that it has obtained, unless a majority now disagrees. */
     public boolean isSameDatabase() {
@@ -32,7 +39,10 @@ public record MarkerVotes(Set<NodeId> voters, Set<NodeId> tieBreakers, Map<NodeI
     }
 
     private long computeMargin(Set<NodeId> nodes, boolean hasMarker) {
-        return 2 * listNodes(hasMarker).stream().filter(nodes::contains).count() - nodes.size();
+        long voterCount = nodes.stream()
+                .filter(node -> !Vote.ABSTENTION.equals(votes.get(node)))
+                .count();
+        return 2 * listNodes(hasMarker).stream().filter(nodes::contains).count() - voterCount;
     }
 
     private boolean hasVerifiedVote(boolean hasMarker) {
@@ -41,7 +51,7 @@ public record MarkerVotes(Set<NodeId> voters, Set<NodeId> tieBreakers, Map<NodeI
 
     private List<NodeId> listNodes(boolean hasMarker) {
         return votes.entrySet().stream()
-                .filter(vote -> vote.getValue().hasMarker() == hasMarker)
+                .filter(vote -> !vote.getValue().abstains() && vote.getValue().hasMarker() == hasMarker)
                 .map(Map.Entry::getKey)
                 .sorted()
                 .toList();

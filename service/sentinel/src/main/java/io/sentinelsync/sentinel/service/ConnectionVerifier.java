@@ -139,6 +139,14 @@ final class ConnectionVerifier {
         }
     }
 
+    /** Like {@link #verifyConnection}, but also asks about a verified connection, which silent peers leave verified. Blocks. */
+    synchronized void repeatVerification() {
+        if (isVerified()) {
+            compareWithPeers(false);
+        }
+        verifyConnection();
+    }
+
     /** Like {@link #verifyConnection}, and also repeats a verification that a peer's marker has put in doubt. Blocks. */
     synchronized void refreshVerification() {
         if (hasMissedMarker && isVerified()) {

@@ -34,6 +34,9 @@ interface DatabaseCheck {
     /** Throws unless the peers confirm that this node's connection leads to their database. Writes to it, and blocks. */
     default void verifyConnection() {}
 
+    /** Throws if the peers contradict a verified connection. The driver opens further sockets at any time, which can lead elsewhere. Blocks. */
+    default void repeatVerification() {}
+
     /** Updates the refusal after a read that returned {@code sentinel}, which no other cluster owns. Blocks. */
     default void inspectSentinel(@Nullable Bytes sentinel) {}
 }

@@ -90,6 +90,16 @@ final class DatabaseGuard implements DatabaseCheck {
         verifier.verifyConnection();
     }
 
+    @Override
+    public void repeatVerification() {
+        verifier.repeatVerification();
+    }
+
+    /** Returns whether this node is configured for a database that is neither the cluster's nor a copy of it. Blocks. */
+    boolean isUnrelatedDatabase() {
+        return !hasRecordedAddress() && views.findOwnId(store.readSentinel()) == null;
+    }
+
     /** Verifies a connection that no role uses, or that the peers have contradicted. No other cluster may own the source. Blocks. */
     void refreshVerification() {
         boolean isDue =

@@ -113,6 +113,15 @@ final class OwnershipGuard {
         databaseCheck.prepareRepair(latest);
     }
 
+    boolean needsVerification() {
+        return databaseCheck.needsVerification();
+    }
+
+    /** See {@link DatabaseCheck#repeatVerification}. No other cluster may own the source. */
+    void repeatVerification() {
+        databaseCheck.repeatVerification();
+    }
+
     /** Throws unless this node may use the source now. Blocks only after a new connection to the source. */
     void checkAccess() {
         throwIfRefused();

@@ -31,6 +31,7 @@ import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
+import io.sentinelsync.sentinel.protocol.MarkerVotes;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.sentinel.protocol.WriterRouter;
 import io.sentinelsync.sentinel.protocol.WriterRouter.Submission;
@@ -123,7 +124,10 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         rpc.register(
                 ConnectionVerifier.VOTE_ON_MARKER,
                 marker -> CompletableFuture.supplyAsync(
-                        () -> verifier.voteOnMarker(marker, this::checkMarkerAllowed), viewPool));
+                        () -> database.isUnrelatedDatabase()
+                                ? MarkerVotes.Vote.ABSTENTION
+                                : verifier.voteOnMarker(marker, this::checkMarkerAllowed),
+                        viewPool));
         subscription = metadata.subscribe(this::updateCandidates);
         probe = new SourceProbe(metadata, events, guard, database, this);
         heartbeatTask =

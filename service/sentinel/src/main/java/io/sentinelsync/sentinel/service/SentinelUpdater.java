@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -85,9 +86,13 @@ final class SentinelUpdater {
             return false;
         }
         BsonDocument fields = guard.getOwner().addName(SentinelDocument.encodeBumpFields(generateNonce(), stamps));
-        OptionalLong counter = bumpAboveFences(epoch, minCounter, fields);
+        // The driver can wait for a server and reconnect after the stamps were selected.
+        BooleanSupplier acceptsConnection =
+                () -> !guard.needsVerification() || stamps.stream().allMatch(Stamp::isReaderBarrier);
+        OptionalLong counter = bumpAboveFences(epoch, minCounter, fields, acceptsConnection);
         if (counter.isEmpty()) {
-            counter = store.bumpSentinel(epoch.epoch(), minCounter, epoch.ceiling() - offset, fields);
+            counter =
+                    store.bumpSentinel(epoch.epoch(), minCounter, epoch.ceiling() - offset, fields, acceptsConnection);
         }
         if (counter.isEmpty()) {
             handleMismatch(epoch, minCounter);
@@ -164,7 +169,8 @@ final class SentinelUpdater {
      * Writes a bump that also raises the offset, if the checkpoint counter has yet to pass a fence. Returns empty if it
      * wrote none; an ordinary bump then follows, so that a conflict with another writer delays no stamp.
      */
-    private OptionalLong bumpAboveFences(SentinelEpoch epoch, long minCounter, BsonDocument fields) {
+    private OptionalLong bumpAboveFences(
+            SentinelEpoch epoch, long minCounter, BsonDocument fields, BooleanSupplier acceptsConnection) {
         if (reachedCounter < epoch.firstCounter()) {
             offset = 0;
             reachedCounter = epoch.firstCounter();
@@ -193,7 +199,8 @@ final class SentinelUpdater {
                 epoch.epoch(),
                 current.counter(),
                 current.counter() + 1,
-                fields.clone().append(SentinelDocument.OFFSET_FIELD, new BsonInt64(newOffset)));
+                fields.clone().append(SentinelDocument.OFFSET_FIELD, new BsonInt64(newOffset)),
+                acceptsConnection);
         if (counter.isPresent()) {
             offset = newOffset;
             reachedCounter = targetCounter;
@@ -224,6 +231,7 @@ final class SentinelUpdater {
                 return;
             }
         }
+        guard.repeatVerification();
         String reason =
                 "The sentinel was deleted, overwritten or restored from backup: it does not have epoch=%d and an integer counter in %d..%d."
                         .formatted(epoch.epoch(), minCounter, epoch.ceiling());

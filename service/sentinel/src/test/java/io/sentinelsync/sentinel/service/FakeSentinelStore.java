@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
@@ -70,9 +71,13 @@ final class FakeSentinelStore implements SentinelStore {
     }
 
     @Override
-    public OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
+    public OptionalLong bumpSentinel(
+            long epoch, long minCounter, long ceiling, BsonDocument fields, BooleanSupplier acceptsConnection) {
         beforeWrite.run();
         Database connected = database;
+        if (!acceptsConnection.getAsBoolean()) {
+            throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The connection was not accepted.");
+        }
         synchronized (connected) {
             if (!(SentinelDocument.parse(readSentinel()) instanceof SentinelDocument current)
                     || current.epoch() != epoch

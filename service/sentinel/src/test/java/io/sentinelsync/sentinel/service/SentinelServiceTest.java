@@ -19,6 +19,8 @@ import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
@@ -31,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
@@ -216,6 +219,67 @@ class SentinelServiceTest {
 
         preferredWriter.store.database = database;
         await().atMost(TIMEOUT).until(preferredWriter.service::isReady);
+    }
+
+    @Test
+    void writesNoStampToCopyThatAppearsWhileBumpAwaitsServer() {
+        confirmRequest(1);
+        var copy = new CompletableFuture<FakeSentinelStore.Database>();
+        // Any node can be the writer on a loaded machine.
+        var hasReconnected = new AtomicBoolean();
+        nodes.forEach(node -> node.store.beforeWrite = () -> {
+            if (!hasReconnected.getAndSet(true)) {
+                copy.complete(reconnectToCopy(List.of(node)));
+            }
+        });
+
+        await().atMost(TIMEOUT).until(() -> {
+            requester.service.requestCheckpoint("default", 1, 2);
+            return copy.isDone() && getWrittenNonces().contains(2L);
+        });
+
+        assertThat(getWrittenNonces(copy.join())).isEmpty();
+    }
+
+    @Test
+    void startsNoEpochForOlderCopyThatOnlyNewSocketsReach() {
+        confirmRequest(1);
+        await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(node -> node.service.isConnectionVerified()));
+        long epoch = database.getLastEvent().epoch();
+        var copy = new FakeSentinelStore.Database();
+        copy.restoreSentinel(new SentinelDocument(epoch, 1, 0, List.of(), List.of()).toBytes());
+
+        preferredWriter.store.database = copy;
+        await().atMost(TIMEOUT).until(() -> {
+            preferredWriter.service.requestCheckpoint("default", 1, 2);
+            return !copy.getEvents().isEmpty()
+                    || preferredWriter.service.findRefusal().isPresent();
+        });
+
+        assertThat(SentinelEpoch.readFrom(metadata.getView()).epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void verifiesConnectionWithoutNodesThatAreConfiguredForAnotherDatabase() {
+        confirmRequest(1);
+        Source source =
+                requester.service.guardSource(Reflection.newProxy(Source.class, (proxy, method, arguments) -> 7L));
+        List<Node> mistypedNodes = Stream.of("d", "e", "f")
+                .map(name -> new Node(name, new SourceAddress(List.of("source"), "mistyped")))
+                .toList();
+        try {
+            mistypedNodes.forEach(node -> node.store.database = new FakeSentinelStore.Database());
+
+            // No node may verify its connection while another still counts as verified.
+            var reconnection = new CompletableFuture<Boolean>();
+            nodes.forEach(node -> node.store.beforeMarkerWrite = reconnection::join);
+            nodes.forEach(node -> node.store.connectionGeneration = 1);
+            reconnection.complete(true);
+
+            await().atMost(TIMEOUT).ignoreExceptions().until(() -> source.estimateDocumentCount("orders") == 7);
+        } finally {
+            mistypedNodes.forEach(Node::stopNode);
+        }
     }
 
     @Test

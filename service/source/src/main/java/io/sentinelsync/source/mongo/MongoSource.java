@@ -40,6 +40,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -308,8 +309,9 @@ public final class MongoSource implements Source {
     }
 
     @Override
-    public OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
-        return sentinel.bumpSentinel(epoch, minCounter, ceiling, fields);
+    public OptionalLong bumpSentinel(
+            long epoch, long minCounter, long ceiling, BsonDocument fields, BooleanSupplier acceptsConnection) {
+        return sentinel.bumpSentinel(epoch, minCounter, ceiling, fields, acceptsConnection);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -84,10 +85,15 @@ final class PinningServerSelector implements ServerSelector {
         private final Function<List<ServerDescription>, Optional<ServerAddress>> chooser;
         private @Nullable ServerAddress server;
         private boolean hasSelectedServer;
+        private BooleanSupplier acceptsConnection = () -> true;
 
         private Pin(ReadPreference readPreference, Function<List<ServerDescription>, Optional<ServerAddress>> chooser) {
             this.readPreference = readPreference;
             this.chooser = chooser;
+        }
+
+        void setConnectionCheck(BooleanSupplier check) {
+            acceptsConnection = check;
         }
 
         <T> T runPinned(Function<ReadPreference, T> command) {
@@ -121,6 +127,11 @@ final class PinningServerSelector implements ServerSelector {
             }
             for (ServerDescription candidate : candidates) {
                 if (candidate.getAddress().equals(server)) {
+                    if (!acceptsConnection.getAsBoolean()) {
+                        throw new SourceException(
+                                SourceError.SOURCE_UNAVAILABLE,
+                                "The new connection to server=%s is not verified yet.".formatted(server));
+                    }
                     hasSelectedServer = true;
                     return List.of(candidate);
                 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -58,7 +59,8 @@ final class SentinelCollection {
         return documents.isEmpty() ? null : documents.get(0);
     }
 
-    OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
+    OptionalLong bumpSentinel(
+            long epoch, long minCounter, long ceiling, BsonDocument fields, BooleanSupplier acceptsConnection) {
         BsonDocument query = createIdQuery()
                 .append(SentinelStore.EPOCH_FIELD, new BsonInt64(epoch))
                 .append(
@@ -73,7 +75,7 @@ final class SentinelCollection {
         BsonDocument increments = new BsonDocument(SentinelStore.COUNTER_FIELD, new BsonInt64(1))
                 .append(SentinelStore.COMPLEMENT_FIELD, new BsonInt64(-1));
         BsonDocument update = new BsonDocument("$inc", increments).append("$set", fields);
-        try (PinnedSession session = openSession()) {
+        try (PinnedSession session = clients.openWriteSession(server -> server.equals(lastServer), acceptsConnection)) {
             BsonDocument written = modifySentinel(session, query, update);
             // A query also matches an array that contains the epoch, and $inc keeps a fraction.
             if (written.get(SentinelStore.EPOCH_FIELD) instanceof BsonNumber

@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -102,7 +103,14 @@ final class SourceClients implements AutoCloseable {
     }
 
     PinnedSession openWriteSession(Predicate<ServerAddress> preference) {
-        return openSession(requireResolved(writeClient), getBaseTimeout(), selector.createPin(preference), null);
+        return openWriteSession(preference, () -> true);
+    }
+
+    /** Each command fails unsent if {@code acceptsConnection} returns false once the driver has selected a server. */
+    PinnedSession openWriteSession(Predicate<ServerAddress> preference, BooleanSupplier acceptsConnection) {
+        PinningServerSelector.Pin pin = selector.createPin(preference);
+        pin.setConnectionCheck(acceptsConnection);
+        return openSession(requireResolved(writeClient), getBaseTimeout(), pin, null);
     }
 
     /** Identifies the source again, because it can be sharded or replaced while the service runs. */

@@ -37,6 +37,16 @@ class SentinelCollectionIT extends MongoSourceFixture {
     }
 
     @Test
+    void sendsNoBumpThroughConnectionThatCallerRefuses() {
+        source.replaceSentinel(null, createSentinel(1, 50));
+
+        assertThatThrownBy(() -> source.bumpSentinel(1, 1, 100, BsonDocument.parse("{nonce: 7}"), () -> false))
+                .isInstanceOf(SourceException.class)
+                .hasMessageContaining("not verified");
+        assertThat(bumpSentinel()).hasValue(51);
+    }
+
+    @Test
     void neverOverwritesLaterEpochWithDelayedRepair() {
         assertThat(bumpSentinel()).isEmpty();
         assertThat(source.replaceSentinel(null, createSentinel(1, 1))).isTrue();

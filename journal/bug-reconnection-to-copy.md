@@ -1,0 +1,13 @@
+# A node that reconnected to a copy answered one request early
+
+Found by an independent model tester, in [the verification of connections](bug-node-routed-to-copy.md).
+
+**Symptom.** The source was stopped and copied while the nodes ran. The first node to reconnect reached the copy, and a pending request was confirmed without its edit.
+
+**Cause.** Two checks preceded a wait. The writer checked its connection, and the driver then waited for any server. The spool checked it when a read arrived, and the read then waited for events.
+
+**Fix.** A bump repeats the check once the driver has selected the server. The spool repeats it when each reply is ready.
+
+**Tests.** `SentinelServiceTest.writesNoStampToCopyThatAppearsWhileBumpAwaitsServer`, `SentinelCollectionIT.sendsNoBumpThroughConnectionThatCallerRefuses`, `SpoolMethodsTest`.
+
+**Cost.** A bump that waits during a failover fails, and is repeated after the verification.
