@@ -26,6 +26,7 @@ import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.rpc.Rpc;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -158,8 +159,7 @@ public final class ClusterNode implements AutoCloseable {
     /** Returns false if the metadata has no quorum. */
     private boolean tryRegister() {
         try {
-            awaitResult(metadata.update(
-                    (view, changes) -> Membership.registerNode(settings, rpc.getAddress(), view, changes)));
+            registerNode();
             return true;
         } catch (ServiceException e) {
             if (!ServiceException.hasCode(e, ClusterError.METADATA_UNAVAILABLE)
@@ -168,6 +168,23 @@ public final class ClusterNode implements AutoCloseable {
             }
             return false;
         }
+    }
+
+    /** Only a node that drops the replicator role is refused without reachable peers, so no other waits for the probes. */
+    private void registerNode() {
+        try {
+            writeRegistration(Set.of());
+        } catch (ServiceException e) {
+            if (!ServiceException.hasCode(e, ClusterError.NODE_REMOVAL_REFUSED)) {
+                throw e;
+            }
+            writeRegistration(liveness.probeReplicators());
+        }
+    }
+
+    private void writeRegistration(Set<NodeId> reachableNodeIds) {
+        awaitResult(metadata.update((view, changes) ->
+                Membership.registerNode(settings, rpc.getAddress(), reachableNodeIds, view, changes)));
     }
 
     private void joinCluster(Runnable onMissingQuorum) {

@@ -3,6 +3,7 @@ package io.sentinelsync.cluster.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -22,8 +23,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
+import java.util.stream.Collectors;
 
 /**
  * Calls the other nodes in turn, a bounded number per tick, so the interval grows with the cluster. No failover waits for
@@ -42,6 +45,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
                     reader -> new Heartbeat(reader.readLong(), reader.readString(), reader.readBoolean())),
             RpcMethod.ACKNOWLEDGEMENT);
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(450);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_HEARTBEATS_PER_TICK = 20;
     private static final int MAX_HEARTBEATS_FROM_GATEWAY_PER_TICK = 3;
@@ -92,6 +96,21 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         return !hasReceivedHeartbeat
                 && metadata.getView().list(NodeRecord.TABLE).stream()
                         .anyMatch(node -> !node.id().equals(settings.nodeId()) && isAlive(node.id()));
+    }
+
+    /**
+     * Returns the replicators that answer a heartbeat within {@link #PROBE_TIMEOUT}. Blocks. On a starting node, {@link #isAlive}
+     * is true before the first heartbeat, and false after one that the node itself has delayed.
+     */
+    Set<NodeId> probeReplicators() {
+        var heartbeat = new Heartbeat(metadata.getClusterId(), rpc.getAddress().toString(), metadata.isCoordinator());
+        Map<NodeId, CompletableFuture<Boolean>> answers = metadata.getView().list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.REPLICATOR))
+                .collect(Collectors.toMap(
+                        NodeRecord::id,
+                        node -> rpc.call(node.address(), HEARTBEAT, heartbeat, PROBE_TIMEOUT)
+                                .exceptionally(failure -> false)));
+        return Set.copyOf(Maps.filterValues(answers, CompletableFuture::join).keySet());
     }
 
     NodeHealth getHealth(NodeId nodeId) {

@@ -57,9 +57,17 @@ public final class Membership {
         });
     }
 
-    /** Adds or refreshes the record of a starting node. The cluster's first registration also records the founders. */
+    /**
+     * Adds or refreshes the record of a starting node. The cluster's first registration also records the founders.
+     *
+     * @param reachableNodeIds the nodes that are known to run; read only if the node drops the replicator role
+     */
     static void registerNode(
-            ClusterSettings settings, Address address, MetadataView metadataView, MetadataChanges changes) {
+            ClusterSettings settings,
+            Address address,
+            Set<NodeId> reachableNodeIds,
+            MetadataView metadataView,
+            MetadataChanges changes) {
         if (metadataView.get(MetadataPlacement.KEY).isEmpty()) {
             if (!settings.founders().contains(new Member(settings.nodeId(), address))) {
                 throw new ServiceException(ClusterError.METADATA_UNAVAILABLE, "No founder has registered yet.");
@@ -85,7 +93,7 @@ public final class Membership {
             }
             if (isSameId) {
                 if (existing.hasRole(Role.REPLICATOR) && !settings.roles().contains(Role.REPLICATOR)) {
-                    checkStreamsKeepMajority(metadataView, existing.id());
+                    checkStreamsKeepMajority(metadataView, existing.id(), reachableNodeIds);
                 }
                 record = existing.lifecycle() == NodeLifecycle.REMOVING
                         ? existing.withSupportedFeatureLevel(FeatureLevel.LATEST)
@@ -103,9 +111,11 @@ public final class Membership {
      * Fails if a stream could need the vote of {@code nodeId}, which opens no stream's log without the replicator role. Only the other
      * members could remove it, and during a move it is unknown which of them are voters.
      */
-    private static void checkStreamsKeepMajority(MetadataView metadataView, NodeId nodeId) {
+    private static void checkStreamsKeepMajority(
+            MetadataView metadataView, NodeId nodeId, Set<NodeId> reachableNodeIds) {
         for (StreamPlacement placement : metadataView.list(StreamPlacement.TABLE)) {
             long remainingVoterCount = placement.members().stream()
+                    .filter(member -> reachableNodeIds.contains(member.id()))
                     .flatMap(member -> metadataView.get(NodeRecord.TABLE.getKey(member.id())).stream())
                     .filter(node -> !node.id().equals(nodeId) && node.hasRole(Role.REPLICATOR) && !node.failed())
                     .count();

@@ -12,11 +12,15 @@ import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
+import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.ReplicatedLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -228,6 +232,41 @@ class ClusterNodeTest {
             incrementCounter(cluster.getNode(0)).join();
             await().until(() -> !cluster.getFatalErrors().isEmpty());
             assertThat(cluster.getFatalErrors().remove(0)).hasMessageContaining("free space");
+        }
+    }
+
+    @Test
+    void refusesStartWithoutReplicatorRoleWhileAnotherMemberIsStopped() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            var streamId = new StreamId(1L << 44);
+            cluster.getNode(0)
+                    .getClient()
+                    .metadata()
+                    .update((metadataView, changes) -> {
+                        List<Member> members = metadataView.list(NodeRecord.TABLE).stream()
+                                .map(NodeRecord::toMember)
+                                .toList();
+                        changes.put(
+                                StreamRecord.TABLE.getKey(streamId),
+                                new StreamRecord(streamId, "default", 1, "", false));
+                        changes.put(
+                                StreamPlacement.TABLE.getKey(streamId),
+                                StreamPlacement.createFounding(streamId, members));
+                    })
+                    .join();
+            cluster.stopNodes(2);
+            incrementCounter(cluster.getNode(0)).join();
+            cluster.stopNodes(1);
+            cluster.setRoles(1, Set.of(Role.STORAGE));
+
+            assertThatThrownBy(() -> cluster.startNodes(1))
+                    .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
+
+            cluster.startNodes(2);
+            cluster.startNodes(1);
+            assertThat(cluster.getNode(1).getClient().metadata().getView().list(NodeRecord.TABLE))
+                    .map(node -> node.hasRole(Role.REPLICATOR))
+                    .containsExactly(true, false, true);
         }
     }
 

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,7 @@ class MembershipTest {
                         ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT,
                         Duration.ofSeconds(1)),
                 member.address(),
+                founders.stream().map(Member::id).collect(Collectors.toSet()),
                 metadata,
                 changes);
         metadata = metadata.applyChanges(metadata.getVersion() + 1, changes);

@@ -100,6 +100,21 @@ public final class TestCluster implements AutoCloseable {
         stopped.forEach(ClusterNode::close);
     }
 
+    /** Sets the roles with which a stopped node starts. */
+    public void setRoles(int index, Set<Role> roles) {
+        ClusterSettings previous = settings.get(index);
+        settings.set(
+                index,
+                new ClusterSettings(
+                        previous.nodeId(),
+                        previous.dataDirectory(),
+                        previous.zone(),
+                        roles,
+                        previous.founders(),
+                        replacementTimeout,
+                        previous.settleTime()));
+    }
+
     /** Deletes the data directory of a stopped node. */
     public void wipeDisk(int index) throws IOException {
         MoreFiles.deleteRecursively(getDataDirectory(index), RecursiveDeleteOption.ALLOW_INSECURE);
