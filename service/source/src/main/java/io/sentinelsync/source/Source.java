@@ -35,6 +35,9 @@ public interface Source extends SentinelStore, AutoCloseable {
     /** Checks the source and the selected collections as {@link #openCursor} does, and returns those that exist. */
     List<String> checkCollections(CollectionFilter filter);
 
+    /** Returns the selected collections that exist, without views and time series. No collection makes it fail. */
+    List<String> listCollectionNames(CollectionFilter filter);
+
     /**
      * Reads the sentinel and then, on the same server, the selected collections that exist. Fails as MISCONFIGURED if
      * one of them cannot be replicated. On MongoDB it also enables post-images where it gets the lock at once.

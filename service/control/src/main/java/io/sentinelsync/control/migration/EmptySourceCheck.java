@@ -10,7 +10,6 @@ import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.sentinel.service.DataLossCheck;
 import io.sentinelsync.source.CollectionFilter;
-import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -73,16 +72,17 @@ public final class EmptySourceCheck implements DataLossCheck {
         return cluster.metadata().getView().get(StreamRecord.TABLE.getKey(streamId)).stream()
                 .flatMap(stream ->
                         stream.listRules().stream().map(rules -> stream.compileRules(rules, SyncRules.ANY_DATABASE)))
-                .flatMap(rules ->
-                        listNames(CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))
-                                .stream())
+                .flatMap(rules -> source
+                        .listCollectionNames(
+                                CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))
+                        .stream())
                 .distinct()
                 .toList();
     }
 
     @Override
     public List<String> listMissingCollections(List<String> collections) {
-        Set<String> existing = Set.copyOf(listNames(CollectionFilter.of(collections, List.of())));
+        Set<String> existing = Set.copyOf(source.listCollectionNames(CollectionFilter.of(collections, List.of())));
         return collections.stream().filter(name -> !existing.contains(name)).toList();
     }
 
@@ -111,11 +111,5 @@ public final class EmptySourceCheck implements DataLossCheck {
         } catch (SourceException e) {
             return 0;
         }
-    }
-
-    private List<String> listNames(CollectionFilter filter) {
-        return source.listCollections(filter).collections().stream()
-                .map(CollectionInfo::name)
-                .toList();
     }
 }

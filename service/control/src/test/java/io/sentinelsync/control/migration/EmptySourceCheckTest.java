@@ -14,6 +14,8 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,7 +50,18 @@ class EmptySourceCheckTest {
                 .isEqualTo(100);
     }
 
-    /** The source's only collection is {@code orders}. */
+    /** The stream is stalled by the view, but a failing check would keep all other streams from the repair. */
+    @Test
+    void countsDocumentsOfStreamWhoseRulesNameView() {
+        var stream =
+                new StreamRecord(STREAM.id(), "default", 1, RULES + "      - SELECT _id AS id FROM reports\n", false);
+        EmptySourceCheck check = createCheck(stream, 100, 100);
+
+        assertThat(check.countSourceDocuments(STREAM.id(), 200)).isEqualTo(100);
+        assertThat(check.listMissingCollections(List.of("orders", "reports"))).containsExactly("reports");
+    }
+
+    /** The source's only collection is {@code orders}, and {@code reports} is a view. */
     private static EmptySourceCheck createCheck(StreamRecord stream, long estimatedCount, long actualCount) {
         var metadata = new FakeMetadata();
         metadata.update((metadataView, changes) -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream));
@@ -56,12 +69,17 @@ class EmptySourceCheckTest {
             case "estimateDocumentCount" -> estimatedCount;
             case "countDocuments" -> Math.min(actualCount, (long) arguments[1]);
             case "listCollections" -> listCollections((CollectionFilter) arguments[0]);
+            case "listCollectionNames" ->
+                ((CollectionFilter) arguments[0]).matchesCollection("orders") ? List.of("orders") : List.of();
             default -> throw new UnsupportedOperationException(method.getName());
         });
         return new EmptySourceCheck(new ClusterClient(new NodeId("a"), null, metadata, nodeId -> true), source);
     }
 
     private static CollectionListing listCollections(CollectionFilter filter) {
+        if (filter.matchesCollection("reports")) {
+            throw new SourceException(SourceError.COLLECTION_UNSUPPORTED, "collection=reports has type=view.");
+        }
         List<CollectionInfo> collections =
                 filter.matchesCollection("orders") ? List.of(new CollectionInfo("orders", "1")) : List.of();
         return new CollectionListing(null, collections, false, null);

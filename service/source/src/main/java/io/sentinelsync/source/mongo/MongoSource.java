@@ -116,6 +116,14 @@ public final class MongoSource implements Source {
                 .toList();
     }
 
+    @Override
+    public List<String> listCollectionNames(CollectionFilter filter) {
+        return runOnlyQuery(catalogTimeout, session -> createCatalog(session).listEntries(filter)).stream()
+                .filter(Catalog.Entry::hasChangeEvents)
+                .map(Catalog.Entry::name)
+                .toList();
+    }
+
     private CursorHistory getHistory(StreamId streamId) {
         return cursorHistories.computeIfAbsent(
                 streamId, id -> CursorHistory.create(clients.getBaseTimeout(), clients.getHealth()));

@@ -3,6 +3,8 @@ package io.sentinelsync.source.mongo;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.BsonSamples;
@@ -73,6 +75,17 @@ class CollectionScanIT extends MongoSourceFixture {
                         .map(bson -> DocumentKey.fromElement(
                                 RawBson.scanDocument(bson).seekElement("_id")))
                         .toList());
+    }
+
+    @Test
+    void listsCollectionNamesAlthoughFilterNamesView() {
+        server.getCollection(database, "log.2_a").insertOne(new BsonDocument());
+        try (MongoClient client = MongoClients.create(server.getUri())) {
+            client.getDatabase(database).createView("orders", "log.2_a", List.of());
+        }
+
+        assertFailsWith(SourceError.COLLECTION_UNSUPPORTED, "type=view", () -> source.listCollections(FILTER));
+        assertThat(source.listCollectionNames(FILTER)).containsExactly("log.2_a");
     }
 
     @Test
