@@ -7,4 +7,5 @@
   and seal. The seal still yields the lower bound, so no checkpoint falls. An outage of the source does not count: the moved clients would all download at its end.
 - **Tests.** `MigrationPlannerTest.sealsAbortedCandidateWithoutUsersWhileActiveStreamIsNotCurrent` and `endsMigrationOfTwoBlockedStreamsOnlyOnCommand` failed without the fix.
 - **Still open.** With less than half of the disk reserve free on most members, they refuse the entry that seals the stream, so nothing is deleted.
+  `FullDiskMigrationIT` is expected to fail.
 - **Cost.** The bound can exceed the stalled survivor's last checkpoint. Connecting clients then wait until it publishes.

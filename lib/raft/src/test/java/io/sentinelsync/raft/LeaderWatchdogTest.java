@@ -7,6 +7,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderWatchdogTest {
     private final LeaderWatchdog watchdog = new LeaderWatchdog();
@@ -47,6 +48,17 @@ class LeaderWatchdogTest {
                         .map(hasQuorum -> watchdog.recordSample(hasQuorum, true, 0, 0)))
                 .containsOnly(LeaderWatchdog.Action.NONE);
         assertThat(watchdog.recordSample(false, true, 0, 0)).isEqualTo(LeaderWatchdog.Action.STEP_DOWN);
+    }
+
+    /** On saturated disks each member has such a sync at some time, so each new leader hands over too. */
+    @Test
+    @ExpectedToFail(
+            value = "A long sync looks like a stopped disk; see journal/bug-slow-disks-change-leaders.md",
+            withExceptions = AssertionError.class)
+    void keepsLeaderDuringBulkLoadWhileEachSyncTakesTwentyTicks() {
+        watchdog.setBulkLoading(true);
+
+        assertThat(recordSamples(100, tick -> tick - tick % 20)).containsOnly(LeaderWatchdog.Action.NONE);
     }
 
     /** A follower syncs one entry per tick. */

@@ -2,12 +2,21 @@ package io.sentinelsync.gateway.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.LimitOverrides;
+import io.sentinelsync.storage.BucketReader;
+import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.StreamHead;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The budget has room for one lookup of ROW_COUNT rows, and not for two. */
 class LookupBudgetTest {
@@ -65,6 +74,26 @@ class LookupBudgetTest {
         simulation.publishCheckpoint();
 
         assertThat(ana.isConnected()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Pages in transit are not reserved; see journal/bug-buffers-outside-memory-budget.md",
+            withExceptions = AssertionError.class)
+    void limitsPagesInTransitToBudget() {
+        var requestedBytes = new AtomicLong();
+        BucketReader storage = Reflection.newProxy(BucketReader.class, (proxy, method, arguments) -> {
+            requestedBytes.addAndGet((int) arguments[2]);
+            return new CompletableFuture<>();
+        });
+        ReadPoint point = ReadPoint.atCheckpoint(simulation.firstStream.getId(), StreamHead.INITIAL);
+
+        for (int index = 0; index < 100; index++) {
+            Futures.ignoreResult(
+                    LookupRows.readBuckets(storage, point, List.of("lookup-" + index), simulation.bucketBudget));
+        }
+
+        assertThat(requestedBytes.get()).isLessThanOrEqualTo(400L * BucketBudget.BYTES_PER_BUCKET);
     }
 
     private void writeMemberships(String userId, int count) {

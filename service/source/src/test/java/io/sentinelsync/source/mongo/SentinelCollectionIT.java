@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SentinelCollectionIT extends MongoSourceFixture {
     @ParameterizedTest
@@ -135,5 +136,29 @@ class SentinelCollectionIT extends MongoSourceFixture {
         injectFailure("findAndModify", 1, "writeConcernError: {code: 64, errmsg: 'waiting for replication timed out'}");
 
         assertFailsWith(SourceError.SOURCE_UNAVAILABLE, "replication", this::bumpSentinel);
+    }
+
+    /** The writer needs this read to report a sentinel that its bump does not match. */
+    @Test
+    @ExpectedToFail(
+            value = "The timeout of a write never grows; see journal/bug-slow-majority-delays-repair.md",
+            withExceptions = AssertionError.class)
+    void readsLatestSentinelWhileWritesExceedOperationTimeout() {
+        source.replaceSentinel(null, createSentinel(1, 1));
+        Bytes expectedSentinel = source.readSentinel();
+        source.close();
+        source = MongoSource.connect(SourceSettings.createDefault(server.getUri(), database));
+        injectFailure("update", 1000, "blockConnection: true, blockTimeMS: 3000");
+
+        Bytes actualSentinel = null;
+        for (int attempt = 0; attempt < 4 && actualSentinel == null; attempt++) {
+            try {
+                actualSentinel = source.readLatestSentinel();
+            } catch (SourceException e) {
+                // The writer retries too.
+            }
+        }
+
+        assertThat(actualSentinel).isEqualTo(expectedSentinel);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
@@ -19,6 +20,7 @@ import io.sentinelsync.stream.feed.FeedProtocol.Update;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketSubscriptionTest {
     private final List<String> messages = new ArrayList<>();
@@ -82,6 +84,26 @@ class BucketSubscriptionTest {
         sendEntry(new FeedEntry(createHead(3, StreamState.RESNAPSHOTTING), List.of(), List.of()));
 
         assertThat(messages).containsExactly("[1] [1]", "[2] [2]", "[] []");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The window is fixed for each stream; see journal/bug-buffers-outside-memory-budget.md",
+            withExceptions = AssertionError.class)
+    void limitsUnconsumedBytesOfTwelveStreamsToFeedBudgetOfSmallHeap() {
+        long maxBytesPerStream = MemoryBudget.FEEDS.computeBytes(512L << 20) / 12;
+        Bytes row = Bytes.wrap(new byte[64 << 10]);
+        long sentBytes = 0;
+
+        for (long index = 1; subscription.hasWindow(); index++) {
+            sendEntry(new FeedEntry(
+                    createHead(index, StreamState.STREAMING),
+                    List.of(new Operation("x", index, Operation.Kind.PUT, 1, Bytes.EMPTY, row)),
+                    List.of()));
+            sentBytes += row.length();
+        }
+
+        assertThat(sentBytes).isLessThanOrEqualTo(maxBytesPerStream + row.length());
     }
 
     /** Each entry's index is also its operation's ID and its request's user key. */

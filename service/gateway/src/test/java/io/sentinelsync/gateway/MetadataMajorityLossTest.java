@@ -1,0 +1,81 @@
+package io.sentinelsync.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sentinelsync.cluster.metadata.MetadataRoute;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.NodeId;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Three of seven nodes are down. They are a majority of the metadata's five voters, and the stream has all its members. */
+class MetadataMajorityLossTest {
+    @AutoClose
+    private final GatewayFixture gateway = new GatewayFixture();
+
+    @AutoClose("shutdownNow")
+    private final ExecutorService executor = Executors.newSingleThreadExecutor();
+
+    private HttpSyncStream stream;
+
+    @BeforeEach
+    void connectClientAndStopThreeNodes() throws Exception {
+        gateway.cluster.update((metadata, changes) -> {
+            for (int number = 1; number <= 7; number++) {
+                var id = new NodeId("node-" + number);
+                changes.put(
+                        NodeRecord.TABLE.getKey(id),
+                        NodeRecord.createActive(
+                                id, new Address("127.0.0.1", number), "zone", EnumSet.of(Role.STORAGE)));
+            }
+        });
+        stream = gateway.openStream("ana", "{}");
+        stream.readCheckpoint();
+        for (int number = 5; number <= 7; number++) {
+            gateway.unreachableNodes.add(new NodeId("node-" + number));
+        }
+    }
+
+    @Test
+    void servesConnectedClientWhileLoadBalancerReportsNoReadyNode() throws Exception {
+        gateway.service.recordReadyNodeCount(0, true);
+        gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
+        await().atMost(GatewayFixture.TIMEOUT).during(Duration.ofSeconds(4)).until(() -> {
+            gateway.service.recordReadyNodeCount(0, true);
+            return gateway.readProbeStatus() == 503;
+        });
+
+        gateway.publishDocument("jobs", "1", "ana", "edited");
+
+        assertThat(stream.readCheckpoint()).containsKey("jobs/1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Only a load balancer reports that no node is ready; see journal/bug-metadata-outage-evicts-all-clients.md",
+            withExceptions = AssertionError.class)
+    void keepsConnectedClientWithoutReportOfLoadBalancer() {
+        Future<?> streamEnd = executor.submit(() -> {
+            while (stream.readLine() != null) {
+                // Skips the keepalives.
+            }
+            return null;
+        });
+
+        gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
+
+        assertThat(streamEnd).failsWithin(GatewayFixture.TIMEOUT).withThrowableOfType(TimeoutException.class);
+    }
+}
