@@ -20,8 +20,7 @@ its data changed. The gateway now repeats the checkpoint (`AdmissionTest.repeats
 
 - A reference key that the application inserts again between the bump and the check hides the truncation from that one check.
 - A scan that overlaps a truncation can choose a later key as the reference key. The periodic probe still finds the older ones.
-- Answers do not wait for the scan of a new collection whose inserts number at least 1,000 and account for its unscanned documents. Otherwise a bulk load
-  could stop all confirmations for as long as it lasts.
+- An exemption for bulk loads was unsound and [is removed](bug-bulk-load-exemption-answered-early.md).
 
 **Tests.** `UnreportedChangeTest`.
 

@@ -23,6 +23,8 @@ public enum ReplicatorError implements ErrorCode {
     CHANGE_STREAM_INVALIDATED,
     /** Polling found a drop, a rename or a truncation that the source did not report. */
     COLLECTION_REPLACED,
+    /** Checkpoint requests wait for a scan that excludes changes without events. Checkpoints continue. */
+    COLLECTION_SCAN_PENDING,
     /** The search for truncated documents fails repeatedly in one collection. */
     KEY_PROBE_FAILING,
     BARRIER_TIMEOUT,

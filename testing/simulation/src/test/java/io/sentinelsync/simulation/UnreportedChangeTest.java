@@ -2,6 +2,8 @@ package io.sentinelsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -47,20 +49,38 @@ class UnreportedChangeTest extends ScenarioTestBase {
     }
 
     @Test
-    void answersDuringScanOfBulkLoad() {
+    void answersAfterRenameIntoRulesAndBulkLoad() {
         source.beforeChunkRead = () -> {
             throw new SourceException(SourceError.SOURCE_TIMEOUT, "The scan is slow.");
         };
+        source.renameIntoRules(PARTS, FIRST_OWNER);
+        stream.checker.exemptCollection(PARTS);
         long changeCount = stream.getProgress().changeCount();
         for (int count = 0; count < 1000; count++) {
-            source.deleteDocument(PARTS, 0);
-            putParts(0, 1);
+            source.deleteDocument(PARTS, 1);
+            putParts(1, 2);
         }
         simulation.runUntil(() -> stream.getProgress().changeCount() == changeCount + 1999);
+        loop.scheduleTask(Duration.ofSeconds(2), () -> source.beforeChunkRead = () -> {});
 
         assertAnswerEqualsSource();
+    }
 
-        assertThat(stream.getScanPlan().ranges()).isNotEmpty();
+    @Test
+    void reportsScanThatDelaysAnswersAndKeepsPublishing() {
+        stream.getLeader().protocol.setScansPaused(true);
+        putParts(0, 100);
+
+        assertAnswerAwaitsScan();
+        stream.getLeader().crashLeader();
+        stream.electLeader();
+        stream.getLeader().protocol.setScansPaused(true);
+        assertAnswerAwaitsScan();
+
+        stream.getLeader().protocol.setScansPaused(false);
+        assertAnswerEqualsSource();
+        assertThat(findStall()).isNull();
+        assertConvergesWithoutResnapshot();
     }
 
     @Test
@@ -174,6 +194,24 @@ class UnreportedChangeTest extends ScenarioTestBase {
         assertConvergesWithoutResnapshot();
 
         assertThat(checkCount).hasValue(0);
+    }
+
+    private void assertAnswerAwaitsScan() {
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(10));
+        long counter = stream.getProgress().highestCounter();
+        putParts(0, 1);
+        stream.requestCheckpoint();
+        simulation.runUntil(() -> CheckpointIds.toCounter(stream.getProgress().checkpointId()) > counter);
+
+        assertThat(stream.checker.isAnswered(nonce)).isFalse();
+        assertThat(findStall()).isNotNull();
+        assertThat(findStall().code()).isEqualTo("COLLECTION_SCAN_PENDING");
+        assertThat(findStall().message()).contains("collection=parts");
+    }
+
+    private Reason findStall() {
+        return stream.getLeader().protocol.getHealth(loop.getNanos()).stall();
     }
 
     private void putParts(int startId, int endId) {

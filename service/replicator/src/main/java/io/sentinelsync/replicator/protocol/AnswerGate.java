@@ -1,9 +1,8 @@
 package io.sentinelsync.replicator.protocol;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.log.Reason;
@@ -13,29 +12,25 @@ import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.stream.StreamState;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds the answers to checkpoint requests on a source that drops, renames and truncates collections without events (P3).
  * A check that starts after a request's sentinel event must show one shard, the identities that the stream has recorded, and
  * the {@link ReferenceKey} of each collection. A new collection that it lists can be the target of a rename, so its scan must end
- * too. One check is in progress at a time, and serves all earlier requests.
+ * too, whatever events it has had. One check is in progress at a time, and serves all earlier requests.
  *
  * <p>A missing reference key can be a delete that the stream has yet to apply. An update or delete of that key proves that it still
  * existed after the requests. If a barrier arrives first, the check is repeated, because the server may have lacked the
  * key's insert. The same outcome then shows a removal without an event.
  */
 final class AnswerGate {
-    /** The scan of a new collection with fewer inserts is short, or else the inserts did not create that collection. */
-    private static final int MIN_BULK_INSERT_COUNT = 1000;
-
     private static final class Check {
         final long id;
         final SentinelId lowWatermark;
@@ -48,6 +43,7 @@ final class AnswerGate {
         final Set<String> unscannedCollections = new HashSet<>();
 
         boolean hasReply;
+        long replyNanos;
 
         /** Only a poll causes the rescan, because this listing can be older than the recorded identities. */
         boolean hasReplacedCollections;
@@ -68,9 +64,9 @@ final class AnswerGate {
     private final CollectionCatalog catalog;
     private final PendingRanges ranges;
     private final StreamEffects effects;
+    private final long stallTimeoutNanos;
     private final FailureStreak failures;
     private final Map<String, ReferenceKey> referenceKeys = new TreeMap<>();
-    private final Multiset<String> insertCounts = HashMultiset.create();
 
     /** The reference keys that the previous check missed, and that have had no event since. */
     private Map<String, Bytes> suspectedKeys = new HashMap<>();
@@ -92,6 +88,7 @@ final class AnswerGate {
         this.catalog = catalog;
         this.ranges = ranges;
         this.effects = effects;
+        this.stallTimeoutNanos = stallTimeoutNanos;
         failures = new FailureStreak(stallTimeoutNanos);
     }
 
@@ -102,12 +99,8 @@ final class AnswerGate {
         boolean wasIndexed = sequencer.applyChange(document);
         referenceKey.observeChange(document, wasIndexed);
         suspectedKeys.remove(collection, document.indexKey());
-        if (!document.isInsert()) {
-            if (check != null) {
-                check.missingKeys.remove(collection, document.indexKey());
-            }
-        } else if (insertCounts.count(collection) < Integer.MAX_VALUE) {
-            insertCounts.add(collection);
+        if (!document.isInsert() && check != null) {
+            check.missingKeys.remove(collection, document.indexKey());
         }
         return wasIndexed;
     }
@@ -126,14 +119,11 @@ final class AnswerGate {
         if (check != null && needsPoll(check)) {
             check = null;
         }
-        Set<String> collections = listCollections();
-        referenceKeys.keySet().retainAll(collections);
-        insertCounts.retainAll(collections);
+        referenceKeys.keySet().retainAll(listCollections());
     }
 
     /** Discards the check in progress, whose requests a snapshot has discarded too. */
-    void observeRescan(Collection<String> scope) {
-        insertCounts.removeAll(scope);
+    void observeRescan() {
         suspectedKeys.clear();
         check = null;
         failures.recordSuccess();
@@ -174,6 +164,7 @@ final class AnswerGate {
             return false;
         }
         current.hasReply = true;
+        current.replyNanos = nowNanos;
         current.hasReplacedCollections =
                 !catalog.findReplacedCollections(reply.listing().collections()).isEmpty();
         reply.listing().collections().stream().map(CollectionInfo::name).forEach(current.unscannedCollections::add);
@@ -197,7 +188,7 @@ final class AnswerGate {
         if (current == null || !current.hasReply || needsPoll(current)) {
             return Set.of();
         }
-        current.unscannedCollections.retainAll(listPossibleRenameTargets());
+        current.unscannedCollections.retainAll(ranges.listCollections());
         if (current.missingKeys.isEmpty()) {
             suspectedKeys.clear();
             if (current.unscannedCollections.isEmpty()) {
@@ -227,23 +218,32 @@ final class AnswerGate {
         return failures.findStall(nowNanos);
     }
 
+    /** Reports a scan for which answers have waited for {@code stallTimeoutNanos}. Unlike {@link #findStall}, it stops no checkpoint. */
+    @Nullable
+    Reason findScanStall(long nowNanos) {
+        Check current = check;
+        if (current == null || !current.hasReply || nowNanos - current.replyNanos < stallTimeoutNanos) {
+            return null;
+        }
+        List<PendingRange> awaited = ranges.listRanges().stream()
+                .filter(range -> current.unscannedCollections.contains(range.collection()))
+                .toList();
+        if (awaited.isEmpty()) {
+            return null;
+        }
+        long documentCount =
+                awaited.stream().mapToLong(PendingRange::estimatedDocumentCount).sum();
+        return Reason.of(ReplicatorError.COLLECTION_SCAN_PENDING, """
+                Checkpoint requests wait for the scan of collection=%s, which a rename or truncation may have changed \
+                without events: estimatedRemainingDocumentCount=%d. Checkpoints continue. Remedy: wait for the scan, or \
+                raise replicator.scan_bytes_per_second if it is set.\
+                """.formatted(
+                        awaited.get(0).collection(), documentCount));
+    }
+
     private boolean needsPoll(Check current) {
         return current.hasReplacedCollections
                 || !current.unscannedCollections.stream().allMatch(catalog::hasIdentity);
-    }
-
-    /**
-     * Returns the collections with pending ranges, except those whose inserts account for all documents that remain to be
-     * scanned. The scan of a bulk load can last as long as the load, and must not stop all answers meanwhile.
-     */
-    private Set<String> listPossibleRenameTargets() {
-        Map<String, Long> documentCounts = ranges.listRanges().stream()
-                .collect(Collectors.toMap(PendingRange::collection, PendingRange::estimatedDocumentCount, Long::sum));
-        documentCounts
-                .entrySet()
-                .removeIf(entry ->
-                        insertCounts.count(entry.getKey()) >= Math.max(MIN_BULK_INSERT_COUNT, entry.getValue()));
-        return documentCounts.keySet();
     }
 
     /** Returns every collection of which the index can have a key. */

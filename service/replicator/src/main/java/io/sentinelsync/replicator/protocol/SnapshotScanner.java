@@ -127,7 +127,7 @@ final class SnapshotScanner {
             // Updates without post-images can be more frequent than barriers, and only a poll enables post-images.
             postponeCompletion();
         }
-        answers.observeRescan(scope);
+        answers.observeRescan();
         isPlanChanged |= hasLostProgress;
         replacedCollections = Set.of();
         return hasLostProgress;
@@ -410,6 +410,11 @@ final class SnapshotScanner {
         Reason stall = pollHealth.findStall(nowNanos);
         stall = stall != null || !pollHealth.hasSilentChanges() ? stall : answers.findStall(nowNanos);
         return stall != null ? stall : readFailures.findStall(nowNanos);
+    }
+
+    @Nullable
+    Reason findAnswerStall(long nowNanos) {
+        return answers.findScanStall(nowNanos);
     }
 
     private boolean isIdle() {

@@ -593,6 +593,8 @@ public final class StreamProtocol {
         }
         Reason stall = entries.findStall(nowNanos);
         stall = stall != null ? stall : contact.findStall(nowNanos);
-        return stall != null ? stall : scanner.findStall(nowNanos);
+        stall = stall != null ? stall : scanner.findStall(nowNanos);
+        // A stall lets the caller verify a recovery by disks alone, which a leader that can still publish must not do.
+        return stall != null || !hasPublishedOwnBarrier ? stall : scanner.findAnswerStall(nowNanos);
     }
 }
