@@ -158,7 +158,9 @@ public record SentinelEpoch(
         List<StreamFence> updated = new ArrayList<>(fences);
         updated.removeIf(fence -> fence.streamId().equals(CLOCK_FENCE_ID));
         updated.add(new StreamFence(CLOCK_FENCE_ID, clockCounter, 1, true));
-        return withFences(updated).reserveAboveFences();
+        // A writer that has yet to see this fence limits its bumps with the old offset, so it needs a reserve.
+        long newCeiling = Math.max(ceiling, clockCounter + 1 + MIN_RESERVED_COUNTERS);
+        return new SentinelEpoch(epoch, firstCounter, newCeiling, installed, List.copyOf(updated));
     }
 
     /** Returns the record with {@code fence} lifted, unless a later fence has replaced it. */

@@ -225,6 +225,16 @@ class SentinelUpdaterTest {
     }
 
     @Test
+    void reservesCountersAboveClockFenceJustBelowCeiling() {
+        SentinelEpoch first = new SentinelEpoch(1, 1, 5, true).addClockFence(1000);
+
+        SentinelEpoch second = first.addClockFence(first.ceiling() - 1);
+
+        assertThat(second.ceiling() - second.computeCounterAboveFences())
+                .isEqualTo(SentinelEpoch.MIN_RESERVED_COUNTERS);
+    }
+
+    @Test
     void passesFenceWithConsecutiveCountersInSameEpoch() {
         writeBump(updater);
         long boundId = fenceStream(1);
