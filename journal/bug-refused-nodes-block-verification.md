@@ -8,6 +8,8 @@ Found by an independent model tester, in [the verification of connections](bug-n
 
 **Fix.** A node abstains if its address is not recorded and it finds no sentinel of this cluster. One that finds the sentinel still counts, because it may be the one that reaches the original.
 
-**Test.** `SentinelServiceTest.verifiesConnectionWithoutNodesThatAreConfiguredForAnotherDatabase`.
+Another tester showed the same stall with two joiners that were never reachable. Nodes that count as failed are no longer voters either.
 
-**Cost.** None. A node that is stopped, or cannot reach its own source, cannot abstain.
+**Tests.** `SentinelServiceTest.verifiesConnectionWithoutNodesThatAreConfiguredForAnotherDatabase` and `verifiesConnectionWithoutFailedNodes`.
+
+**Cost.** None. A stopped node still counts until `cluster.replacement_timeout`, and one that cannot reach its own source for as long as it runs.

@@ -8,7 +8,7 @@ import java.util.Set;
 /**
  * Decides from the peers' searches for a node's marker whether that node reaches the cluster's database. No I/O or clock.
  *
- * @param voters all replicators, running or not. Other nodes need no route to the source
+ * @param voters the replicators, running or not, that the metadata does not mark as failed. Other nodes need no route to the source
  * @param tieBreakers the members of the metadata group. Half of the voters suffice if most of these agree with them
  * @param votes the results so far, with that of the marker's own node
  */

@@ -181,7 +181,10 @@ final class ConnectionVerifier {
         List<NodeRecord> replicators = metadata.list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.REPLICATOR))
                 .toList();
-        Set<NodeId> voters = replicators.stream().map(NodeRecord::id).collect(toSet());
+        Set<NodeId> voters = replicators.stream()
+                .filter(node -> !node.failed() || node.id().equals(cluster.nodeId()))
+                .map(NodeRecord::id)
+                .collect(toSet());
         if (voters.equals(Set.of(cluster.nodeId()))) {
             verifiedGeneration = store.getConnectionGeneration();
             contradictingPeers = List.of();

@@ -307,6 +307,23 @@ class SentinelServiceTest {
     }
 
     @Test
+    void verifiesConnectionWithoutFailedNodes() {
+        confirmRequest(1);
+        Source source =
+                requester.service.guardSource(Reflection.newProxy(Source.class, (proxy, method, arguments) -> 7L));
+        for (Node node : nodes.subList(0, 2)) {
+            node.stopNode();
+            var key = NodeRecord.TABLE.getKey(node.id);
+            metadata.update((view, changes) ->
+                    changes.put(key, view.get(key).orElseThrow().withFailed(true)));
+        }
+
+        requester.store.connectionGeneration = 1;
+
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> source.estimateDocumentCount("orders") == 7);
+    }
+
+    @Test
     void recordsButServesNoEventsAndWritesOnlyReaderBarriersWhilePeersAreSilent() {
         confirmRequest(1);
         ChangeCursor cursor = Reflection.newProxy(ChangeCursor.class, (proxy, method, arguments) -> List.of());
