@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class IndexOverlay {
     private static final int MAX_PREFETCH_BYTES = 64 << 10;
 
+    /** Exceeds the index changes of a source reply of documents with few buckets each. */
+    private static final int MAX_RETAINED_BYTES = 4 << 20;
+
     /** All entries from the requested start to {@code end}, exclusive. Only {@code end} tells whether the range has more. */
     public record Page(NavigableMap<Bytes, Bytes> entries, Bytes end) {}
 
     /**
-     * Reads applied values on another thread, ahead of their use. The overlay keeps every change that commits meanwhile,
-     * so a value that has become stale is never returned.
+     * Reads applied values on another thread, ahead of their use. A stale value is never returned: the overlay keeps the
+     * changes that commit meanwhile, and ignores the prefetch once those exceed {@link #MAX_RETAINED_BYTES}.
      */
     public final class Prefetch implements AutoCloseable {
         private final long firstEntryNumber = releasedEntryCount;
@@ -148,6 +151,7 @@ public final class IndexOverlay {
 
     private List<IndexChange> nextEntry = new ArrayList<>();
     private volatile long releasedEntryCount;
+    private long retainedBytes;
     private @Nullable Prefetch currentPrefetch;
 
     public IndexOverlay(IndexReader appliedIndex) {
@@ -206,12 +210,16 @@ public final class IndexOverlay {
 
     /** Reports that the applied state now includes the oldest uncommitted entry. */
     public void releaseEntry() {
-        retainedEntries.add(uncommittedEntries.remove());
+        List<IndexChange> changes = uncommittedEntries.remove();
+        retainedEntries.add(changes);
+        for (IndexChange change : changes) {
+            retainedBytes += change.estimateSize();
+        }
         long entryCount = releasedEntryCount + 1;
         releasedEntryCount = entryCount;
         Prefetch oldest = openPrefetches.peek();
         long firstNeededNumber = oldest == null ? entryCount : oldest.firstEntryNumber;
-        while (getFirstRetainedNumber() < firstNeededNumber) {
+        while (getFirstRetainedNumber() < firstNeededNumber || retainedBytes > MAX_RETAINED_BYTES) {
             removeChanges(retainedEntries.remove());
         }
     }
@@ -234,6 +242,7 @@ public final class IndexOverlay {
     @SuppressWarnings("ReferenceEquality")
     private void removeChanges(List<IndexChange> changes) {
         for (IndexChange change : changes) {
+            retainedBytes -= change.estimateSize();
             pendingChanges.computeIfPresent(change.key(), (key, latest) -> latest == change ? null : latest);
         }
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,27 @@ final class IndexOverlayTest implements IndexReader {
             assertThat(keys).map(overlay::readValue).containsOnly(value);
             assertThat(readCount).as("values that the prefetch does not hold").isEqualTo(3);
             assertThat(prefetch.isTruncated()).isTrue();
+        }
+    }
+
+    @Test
+    void releasesCommittedChangesBeyondByteLimitAndIgnoresStalePrefetch() {
+        commitChange(KEY, FIRST);
+        Bytes value = Bytes.wrap(new byte[1_000_000]);
+        List<Bytes> keys = IntStream.range(0, 20)
+                .mapToObj(index -> Bytes.fromUtf8("key" + index))
+                .toList();
+        try (IndexOverlay.Prefetch prefetch = prefetchKey()) {
+            commitChange(KEY, SECOND);
+            keys.forEach(key -> commitChange(key, value));
+            overlay.setPrefetch(prefetch);
+            readCount = 0;
+
+            assertThat(keys).allMatch(key -> value.equals(overlay.readValue(key)));
+            assertThat(keys.size() - readCount)
+                    .as("values that the overlay retains")
+                    .isEqualTo(4);
+            assertThat(overlay.readValue(KEY)).isEqualTo(SECOND);
         }
     }
 
