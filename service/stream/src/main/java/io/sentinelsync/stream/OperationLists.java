@@ -2,6 +2,7 @@ package io.sentinelsync.stream;
 
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,6 +42,26 @@ public final class OperationLists {
             }
         }
         return operations;
+    }
+
+    /**
+     * Returns equal operations whose rows are not views of a log entry or message. A view keeps its whole array reachable,
+     * whereas buffer limits count only its length. A repeated row is copied once.
+     */
+    public static List<Operation> copyRows(List<Operation> operations) {
+        List<Operation> copies = new ArrayList<>(operations.size());
+        Bytes rowKey = Bytes.EMPTY;
+        Bytes data = Bytes.EMPTY;
+        for (int index = 0; index < operations.size(); index++) {
+            Operation operation = operations.get(index);
+            if (!repeatsPreviousRow(operations, index)) {
+                rowKey = Bytes.wrap(operation.rowKey().toArray());
+                data = Bytes.wrap(operation.data().toArray());
+            }
+            copies.add(new Operation(
+                    operation.bucket(), operation.opId(), operation.kind(), operation.checksum(), rowKey, data));
+        }
+        return copies;
     }
 
     /** Returns approximately the size of {@link #writeOperations}. */

@@ -239,7 +239,7 @@ final class StreamView implements BucketListener {
         }
         StreamHead previousHead = head;
         head = entry.head();
-        for (Operation operation : decompressor.decompressRepeatedRows(entry.operations())) {
+        for (Operation operation : decompressor.decompressRepeatedRows(OperationLists.copyRows(entry.operations()))) {
             BucketState bucket = buckets.get(operation.bucket());
             if (bucket != null && bucket.isAcknowledged()) {
                 retention.addOperation(bucket, operation);

@@ -67,6 +67,35 @@ class StreamViewTest {
         assertThat(buckets.get(399).findLine(0, firstOpId + 399)).isNull();
     }
 
+    @Test
+    void retainsCopiesOfRowsInsteadOfTheirMessage() {
+        simulation.connectClient("ana");
+        List<BucketState> buckets = acquireBucketsInBackground(2, 1);
+        simulation.deliverMessages();
+        StreamView view = buckets.get(0).getView();
+        Bytes message = Bytes.fromUtf8("key{}" + "other rows".repeat(1_000));
+        List<Operation> operations = IntStream.range(0, buckets.size())
+                .mapToObj(index -> new Operation(
+                        buckets.get(index).getName(),
+                        view.getHead().checkpointId() + 1 + index,
+                        Operation.Kind.PUT,
+                        1,
+                        message.slice(0, 3),
+                        message.slice(3, 2)))
+                .toList();
+
+        view.onEntry(new FeedEntry(view.getHead(), operations, List.of()));
+
+        List<Operation> retained =
+                buckets.stream().map(BucketState::getOldestOperation).toList();
+        assertThat(retained).isEqualTo(operations);
+        assertThat(retained.get(0).rowKey().array().length).isEqualTo(3);
+        assertThat(retained.get(0).data().array().length).isEqualTo(2);
+        assertThat(retained.get(1).data())
+                .as("a repeated row")
+                .isSameAs(retained.get(0).data());
+    }
+
     private List<BucketState> acquireBucketsInBackground(int bucketCount, int stepsPerBucket) {
         RuleSetActor actor = simulation.actors.get(0);
         StreamView view = actor.getRouter().getView(simulation.firstStream.getId());

@@ -12,6 +12,7 @@ import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.OperationLists;
 import io.sentinelsync.stream.StreamHead;
 import java.time.Duration;
 import java.util.BitSet;
@@ -223,6 +224,12 @@ final class FeedProtocol {
                     .writeVarLong(filterVersion)
                     .writeBoolean(isGap));
             entryCodec.encoder().accept(entry, writer);
+        }
+
+        /** See {@link OperationLists#copyRows}. */
+        Push copyRows() {
+            var copy = new FeedEntry(entry.head(), OperationLists.copyRows(entry.operations()), entry.requests());
+            return new Push(subscriptionId, sequence, filterVersion, isGap, role, copy);
         }
 
         static Push readFrom(BinaryReader reader, Codec<FeedEntry> entryCodec) {

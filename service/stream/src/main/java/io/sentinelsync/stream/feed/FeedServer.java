@@ -109,7 +109,8 @@ public final class FeedServer implements AutoCloseable {
                 (subscriber, push) -> rpc.send(
                         subscriber,
                         FeedProtocol.selectEntryMethods(featureLevel.get()).push(),
-                        push),
+                        // A local message is passed by reference, and the feed's window counts only its rows.
+                        subscriber.equals(rpc.getAddress()) ? push.copyRows() : push),
                 source,
                 readExecutor,
                 readFailures,

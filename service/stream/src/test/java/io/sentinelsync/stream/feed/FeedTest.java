@@ -287,6 +287,37 @@ class FeedTest {
                 });
     }
 
+    @Test
+    void sendsCopiesOfRowsToSubscriberOnSameNode() {
+        commitEntry(StreamState.STREAMING, "x");
+        FakeMember member = members.get(0);
+        var localClient = new FeedClient(
+                leader,
+                member.rpc,
+                () -> featureLevel,
+                id -> List.of(member.rpc.getAddress()),
+                new SimpleMeterRegistry(),
+                new TraceLog());
+        BucketFeed feed = localClient.subscribeBuckets(STREAM, executor, new RecordingListener());
+        executor.execute(() -> feed.addBuckets(List.of("x")));
+        waitForEvents("gap 1", "subscribed [x] 1");
+        Bytes logEntry = Bytes.fromUtf8("key{}" + "other rows".repeat(1_000));
+        var operation = new Operation("x", 2, Operation.Kind.PUT, 1, logEntry.slice(0, 3), logEntry.slice(3, 2));
+
+        member.appendEntry(new FeedEntry(
+                new StreamHead(new LogPosition(2, 2), 2, 2, 2, StreamState.STREAMING), List.of(operation), List.of()));
+
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2");
+        assertThat(receivedEntries)
+                .flatMap(FeedEntry::operations)
+                .singleElement()
+                .satisfies(received -> {
+                    assertThat(received).isEqualTo(operation);
+                    assertThat(received.rowKey().array().length).isEqualTo(3);
+                    assertThat(received.data().array().length).isEqualTo(2);
+                });
+    }
+
     private void commitEntry(StreamState state, String bucket) {
         members.forEach(member -> member.appendEntry(state, bucket));
     }
