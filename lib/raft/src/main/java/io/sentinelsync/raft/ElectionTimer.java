@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.Futures;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -35,6 +36,9 @@ final class ElectionTimer {
     private static final int DECLINING_TICKS = 2 * FALLBACK_TICKS;
 
     private static final int PRE_VOTE_VALIDITY_TICKS = FailureTimeouts.scaleCount(4);
+
+    /** A quarter of a wiped founder's shortest wait for contact. Not scaled, like the interval of heartbeats. */
+    private static final int PROBE_INTERVAL_TICKS = 3;
 
     private record Leader(RaftPeerId id, Address address, long term) {}
 
@@ -130,6 +134,9 @@ final class ElectionTimer {
         Leader leader = lastLeader;
         int minTicks = leader != null && isDisconnected(leader) ? SILENT_TICKS : 0;
         int overdueTicks = silentTicks.updateAndGet(ticks -> Math.max(minTicks, ticks + 1)) - SILENT_TICKS;
+        if (overdueTicks >= 0 && overdueTicks % PROBE_INTERVAL_TICKS == 0) {
+            probeVoters();
+        }
         if (overdueTicks < 0 || leader == null || !isActive()) {
             return;
         }
@@ -150,6 +157,22 @@ final class ElectionTimer {
                             startElection(leader);
                         }
                     }));
+        }
+    }
+
+    /** Shows wiped founders that the group exists. Pre-votes can be further apart than their wait for contact. */
+    private void probeVoters() {
+        HostContext host = member.getHost();
+        List<Member> voters =
+                RatisPeers.toMembers(member.getDivision().getRaftConf().getCurrentPeers());
+        if (!voters.contains(host.self())) {
+            return;
+        }
+        for (Member voter : voters) {
+            if (!voter.equals(host.self())) {
+                Futures.ignoreResult(
+                        RecoveryProbe.probeMember(host, member.getGroup().getGroupId(), voter, false));
+            }
         }
     }
 

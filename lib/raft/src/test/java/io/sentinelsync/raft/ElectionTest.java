@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -144,6 +145,27 @@ class ElectionTest {
                         requestPreVote(candidate, group.getNode(1));
                         return group.findLeader().isPresent();
                     });
+        }
+    }
+
+    @Test
+    void followerWithoutLeaderProbesFormerLeader() throws IOException {
+        try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            group.awaitConvergence();
+            int leader = group.awaitLeader();
+            group.stopNodes((leader + 1) % 3);
+            Member follower = group.getMembers((leader + 2) % 3).get(0);
+            var probeCount = new AtomicInteger();
+
+            network.dropsRequestSilently = request -> {
+                if (request instanceof RaftProtocol.ProbeRequest probe
+                        && probe.sender().equals(follower)) {
+                    probeCount.incrementAndGet();
+                }
+                return true;
+            };
+
+            await().atMost(TestGroup.TIMEOUT).until(() -> probeCount.get() >= 10);
         }
     }
 
