@@ -266,6 +266,8 @@ class PlacementControllerTest {
                                 .findLog(MetadataPlacement.GROUP_ID)
                                 .filter(log -> log.getMembers().size() == voterCount)
                                 .isPresent()));
+        // getMembers includes a joint configuration, which needs a majority of the former voters until it is committed.
+        cluster.listNodes().get(0).getClient().metadata().readLatest().join();
     }
 
     private static void removeFailedNode(TestCluster cluster, int index) {
