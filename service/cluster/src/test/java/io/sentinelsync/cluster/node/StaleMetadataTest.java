@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
@@ -15,10 +17,12 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Metadata that is older than a node's membership must not end that membership. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -109,6 +114,62 @@ class StaleMetadataTest {
                             .until(() -> NodeTombstone.findStopReason(metadata.getView(), nodeId), Optional::isPresent)
                             .orElseThrow())
                     .matches(reason -> ServiceException.hasCode(reason, ClusterError.NODE_REMOVED));
+        }
+    }
+
+    @Test
+    void acceptsLeaderThatHasTombstonesOfFormerVoters() {
+        assertRemovedNodeReadsMetadata(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The leader looks like an old founder; see journal/bug-removal-without-tombstone.md",
+            withExceptions = AssertionError.class)
+    void acceptsLeaderThatRemovedVotersWithoutTombstones() {
+        assertRemovedNodeReadsMetadata(false);
+    }
+
+    private void assertRemovedNodeReadsMetadata(boolean hasTombstones) {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            Metadata metadata = cluster.getNode(0).getClient().metadata();
+            List<Member> founders =
+                    metadata.getView().get(MetadataPlacement.KEY).orElseThrow().members();
+            await().atMost(TestCluster.TIMEOUT)
+                    .ignoreExceptionsInstanceOf(IOException.class)
+                    .until(() -> Files.readString(
+                                    cluster.getDataDirectory(2).resolve("metadata/copy"), StandardCharsets.ISO_8859_1)
+                            .contains("leavingMembers"));
+            cluster.stopNodes(2);
+            for (int index : List.of(2, 1)) {
+                NodeId nodeId = founders.get(index).id();
+                // No partition controller runs, which would remove this role.
+                metadata.update((view, changes) -> view.get(NodeRecord.TABLE.getKey(nodeId))
+                                .ifPresent(record ->
+                                        changes.put(NodeRecord.TABLE.getKey(nodeId), record.withoutRole(Role.STORAGE))))
+                        .join();
+                Membership.setLifecycle(metadata, nodeId, NodeLifecycle.REMOVING)
+                        .join();
+                await().atMost(TestCluster.TIMEOUT)
+                        .until(() -> metadata.getView()
+                                .get(NodeRecord.TABLE.getKey(nodeId))
+                                .isEmpty());
+            }
+            cluster.stopNodes(1);
+            if (!hasTombstones) {
+                metadata.update((view, changes) ->
+                                founders.forEach(founder -> changes.remove(NodeTombstone.TABLE.getKey(founder.id()))))
+                        .join();
+            }
+
+            Member removed = founders.get(2);
+            try (Rpc rpc = Rpc.start(RpcSettings.forLoopback(removed.address().port()));
+                    ClusterNode node = ClusterNode.open(
+                            ClusterSettings.createDefault(removed.id(), cluster.getDataDirectory(2), founders),
+                            rpc,
+                            new SimpleMeterRegistry())) {
+                assertThat(node.getClient().metadata().readLatest()).succeedsWithin(TestCluster.TIMEOUT);
+            }
         }
     }
 
