@@ -11,20 +11,31 @@ import io.sentinelsync.core.Bytes;
  * @param checksum the sum of the checksums of all operations up to {@code opId}
  * @param removesAfterOpId the client holds no row that an operation up to this ID supersedes, so it needs only the
  *     REMOVEs above it. It exceeds {@code opId} during a download of swept segments
- * @param isBelowResumeFloor whether a read from {@code opId} without this state would restart with CLEAR. It is an
- *     optional last byte, which releases up to 0.4.0 neither write nor read
+ * @param isBelowResumeFloor whether a read from {@code opId} without this state would restart with CLEAR. Releases up to
+ *     0.4.0 neither write nor read it and the later components
+ * @param historyOpId the bucket's last operation at the page's read point, or 0 if it is not known. The pages can have
+ *     omitted rows because of any operation up to it
+ * @param historyChecksum the bucket's checksum at {@code historyOpId}, which shows whether a restore undid any of them
  */
-public record DownloadState(long opId, int checksum, long removesAfterOpId, boolean isBelowResumeFloor) {
-    public static final DownloadState EMPTY = new DownloadState(0, 0, Long.MAX_VALUE, false);
+public record DownloadState(
+        long opId,
+        int checksum,
+        long removesAfterOpId,
+        boolean isBelowResumeFloor,
+        long historyOpId,
+        int historyChecksum) {
+    public static final DownloadState EMPTY = new DownloadState(0, 0, Long.MAX_VALUE, false, 0, 0);
     private static final int FORMAT_VERSION = 1;
 
     public Bytes encode() {
-        return new BinaryWriter(24)
+        return new BinaryWriter(40)
                 .writeByte(FORMAT_VERSION)
                 .writeVarLong(opId)
                 .writeInt(checksum)
                 .writeVarLong(removesAfterOpId)
                 .writeBoolean(isBelowResumeFloor)
+                .writeVarLong(historyOpId)
+                .writeInt(historyChecksum)
                 .toBytes();
     }
 
@@ -34,6 +45,8 @@ public record DownloadState(long opId, int checksum, long removesAfterOpId, bool
                 reader.readVarLong(),
                 reader.readInt(),
                 reader.readVarLong(),
-                reader.hasRemaining() && reader.readBoolean());
+                reader.hasRemaining() && reader.readBoolean(),
+                reader.hasRemaining() ? reader.readVarLong() : 0,
+                reader.hasRemaining() ? reader.readInt() : 0);
     }
 }

@@ -32,12 +32,17 @@ final class PageReader {
     }
 
     BucketPage readPage(BucketRange range, long maxBytes, PayloadReader payloads) {
-        long lastOpId = end.opId();
-        if (range.afterOpId() >= lastOpId || maxBytes <= 0) {
-            return new BucketPage(
-                    range.bucket(), List.of(), range.afterOpId(), range.continuation(), range.afterOpId() < lastOpId);
+        BucketPosition last = end;
+        long lastOpId = last.opId();
+        Optional<DownloadState> continuation = decodeContinuation(range);
+        boolean isDiverged = continuation.filter(this::hasDivergedHistory).isPresent();
+        // A client above lastOpId holds an undone operation, so its checksum fails.
+        boolean needsOperations = range.afterOpId() < lastOpId || (isDiverged && range.afterOpId() == lastOpId);
+        if (!needsOperations || maxBytes <= 0) {
+            return new BucketPage(range.bucket(), List.of(), range.afterOpId(), range.continuation(), needsOperations);
         }
-        Optional<DownloadState> resumed = resumeDownload(range);
+        Optional<DownloadState> resumed =
+                isDiverged ? Optional.empty() : resumeDownload(range.afterOpId(), continuation);
         DownloadState state = resumed.orElse(DownloadState.EMPTY);
         BucketPosition start = new BucketPosition(state.opId(), state.checksum());
         // This replica can be swept less far than the one that served the previous page.
@@ -62,21 +67,38 @@ final class PageReader {
                 end.opId(),
                 end.checksum(),
                 Math.max(end.opId(), removesAfterOpId),
-                end.opId() < Math.max(head.floorOpId, getFloorOpId()));
+                end.opId() < Math.max(head.floorOpId, getFloorOpId()),
+                lastOpId,
+                last.checksum());
         return new BucketPage(range.bucket(), operations, end.opId(), next.encode(), end.opId() < lastOpId);
     }
 
+    private static Optional<DownloadState> decodeContinuation(BucketRange range) {
+        return range.afterOpId() <= 0 || range.continuation().length() == 0
+                ? Optional.empty()
+                : Optional.of(DownloadState.decode(range.continuation()))
+                        .filter(state -> state.opId() == range.afterOpId());
+    }
+
+    /** Returns whether the pages before {@code state} can rely on an operation that this read point lacks. */
+    private boolean hasDivergedHistory(DownloadState state) {
+        if (state.historyOpId() == 0) {
+            // Only a flagged state is stored by a client, and can therefore be older than a restore.
+            return state.isBelowResumeFloor();
+        }
+        return state.historyOpId() < head.floorOpId
+                || state.historyOpId() > view.throughOpId()
+                || !view.findPosition(state.historyOpId())
+                        .equals(new BucketPosition(state.historyOpId(), state.historyChecksum()));
+    }
+
     /** Returns empty if the client may hold a row whose REMOVE has expired. */
-    private Optional<DownloadState> resumeDownload(BucketRange range) {
-        long afterOpId = range.afterOpId();
+    private Optional<DownloadState> resumeDownload(long afterOpId, Optional<DownloadState> continuation) {
         if (afterOpId <= 0) {
             return Optional.of(DownloadState.EMPTY);
         }
-        if (range.continuation().length() > 0) {
-            DownloadState state = DownloadState.decode(range.continuation());
-            if (state.opId() == afterOpId) {
-                return state.removesAfterOpId() >= head.floorOpId ? Optional.of(state) : Optional.empty();
-            }
+        if (continuation.isPresent()) {
+            return continuation.filter(state -> state.removesAfterOpId() >= head.floorOpId);
         }
         long floorOpId = getFloorOpId();
         if (afterOpId < head.floorOpId
@@ -84,7 +106,7 @@ final class PageReader {
             return Optional.empty();
         }
         return Optional.of(
-                new DownloadState(afterOpId, view.findPosition(afterOpId).checksum(), afterOpId, false));
+                new DownloadState(afterOpId, view.findPosition(afterOpId).checksum(), afterOpId, false, 0, 0));
     }
 
     /** The floor applies as soon as it is raised, although the bucket's chunks are deleted later. */

@@ -35,7 +35,7 @@ class BucketStoreTest {
     private static final String BUCKET = "jobs[\"u1\"]";
 
     private final RocksResources resources = new RocksResources(64 << 20);
-    private final ModelStream model = new ModelStream(1);
+    private ModelStream model = new ModelStream(1);
     private CompactionBounds bounds = CompactionBounds.NONE;
     private BucketStore store;
 
@@ -188,6 +188,36 @@ class BucketStoreTest {
         assertThat(syncClient(client)).containsOnlyOnce(Operation.Kind.CLEAR);
     }
 
+    /** With 2,049 rows, the first page ends at the last operation that the restore keeps. */
+    @ParameterizedTest
+    @ValueSource(ints = {2049, 3000})
+    void continuationGetsClearAfterRestoreUndoesTheRemoveOfAnOmittedRow(int rowCount, @TempDir Path backupDirectory) {
+        long backupCheckpointId = publishRows(rowCount);
+        model.removeRow(BUCKET, 0);
+        long lostCheckpointId = publishCheckpoint();
+        compactStore(lostCheckpointId, backupCheckpointId);
+        var client = new ModelClient(BUCKET);
+        client.applyPage(readPage(client.getRange(), lostCheckpointId, 1 << 20), lostCheckpointId);
+
+        restoreRows(rowCount, backupDirectory);
+
+        assertThat(syncClient(client)).containsOnlyOnce(Operation.Kind.CLEAR);
+    }
+
+    @Test
+    void continuationGetsClearAfterRestoreUndoesADownloadedRow(@TempDir Path backupDirectory) {
+        publishRows(10);
+        IntStream.range(10, 3000).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+        long lostCheckpointId = publishCheckpoint();
+        var client = new ModelClient(BUCKET);
+        client.applyPage(readPage(client.getRange(), lostCheckpointId), lostCheckpointId);
+
+        restoreRows(10, backupDirectory);
+        publishRows(1);
+
+        assertThat(syncClient(client)).containsOnlyOnce(Operation.Kind.CLEAR);
+    }
+
     @Test
     void clientBelowResumeFloorKeepsUnchangedBucket() {
         ModelClient client = syncClientBeforeRemove();
@@ -302,6 +332,25 @@ class BucketStoreTest {
         return client;
     }
 
+    private long publishRows(int rowCount) {
+        IntStream.range(0, rowCount).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+        return publishCheckpoint();
+    }
+
+    /** Resets the store and the model to the test's first {@link #publishRows}, with a checkpoint above the lost IDs. */
+    private void restoreRows(int rowCount, Path backupDirectory) {
+        long lostCheckpointId = model.getHead().checkpointId();
+        store.close();
+        store = BucketStore.open(resources, backupDirectory, EngineLimits.DEFAULT);
+        store.initializePartitions(getAllPartitions());
+        model = new ModelStream(1);
+        bounds = CompactionBounds.NONE;
+        long checkpointId = publishRows(rowCount);
+        while (checkpointId <= lostCheckpointId) {
+            checkpointId = publishCheckpoint();
+        }
+    }
+
     private long publishCheckpoint() {
         store.applyEntry(model.commitEntry(true));
         return model.getHead().checkpointId();
@@ -320,8 +369,12 @@ class BucketStoreTest {
     }
 
     private BucketPage readPage(BucketRange range, long checkpointId) {
+        return readPage(range, checkpointId, 64 << 10);
+    }
+
+    private BucketPage readPage(BucketRange range, long checkpointId, int maxBytes) {
         try (StoreView view = store.openView()) {
-            return view.readPages(List.of(range), checkpointId, 64 << 10, bounds)
+            return view.readPages(List.of(range), checkpointId, maxBytes, bounds)
                     .get(0)
                     .orElseThrow();
         }
