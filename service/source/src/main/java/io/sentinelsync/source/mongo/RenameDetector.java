@@ -65,11 +65,16 @@ final class RenameDetector {
     /** The selected names under which listings have shown each collection, by identity. */
     private final SetMultimap<String, String> selectedNames = HashMultimap.create();
 
-    /** The identity of each reported collection that still had the name of its writes in the last listing, by that name. */
+    /** The identity of each reported or suspected collection that still had the name of its writes in the last listing, by that name. */
     private final Map<String, String> renamedIdentities = new HashMap<>();
 
     /** The selected and unselected names whose events need no further check. */
     private final Set<String> resolvedNames = new HashSet<>();
+
+    private Set<String> listedSelectedNames = Set.of();
+
+    /** Whether the last listing lacks a selected name of the one before. Its collection may have had an identity that neither shows. */
+    private boolean hasLostSelectedName;
 
     private long discardedBytes;
     private int renamedListingCount;
@@ -169,7 +174,8 @@ final class RenameDetector {
             if (identity == null) {
                 comparedDocuments.putAll(name, listLastVersions(changesByName.get(name)));
             } else if (!renamedIdentities.containsKey(name)) {
-                if (renamedCollections.putAll(name, Sets.difference(selectedNames.get(identity), Set.of(name)))) {
+                if (renamedCollections.putAll(name, Sets.difference(selectedNames.get(identity), Set.of(name)))
+                        || (hasLostSelectedName && !identity.isEmpty())) {
                     renamedIdentities.put(name, identity);
                 } else {
                     resolvedNames.add(name);
@@ -200,6 +206,8 @@ final class RenameDetector {
 
     private Map<String, String> listIdentities() {
         Map<String, String> identities = database.listIdentities();
+        hasLostSelectedName = !identities.keySet().containsAll(listedSelectedNames);
+        listedSelectedNames = Set.copyOf(Sets.filter(identities.keySet(), filter::matchesCollection));
         Maps.filterKeys(identities, filter::matchesCollection).forEach((name, identity) -> {
             if (!identity.isEmpty()) {
                 selectedNames.put(identity, name);

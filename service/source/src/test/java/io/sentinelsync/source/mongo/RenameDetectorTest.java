@@ -136,6 +136,30 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
+    void reportsTemporaryNameOfCollectionThatWasRecreatedAfterLastListing() {
+        identities.remove("orders");
+        identities.put("renamed", "recreated");
+        detector.resolveEvents(List.of(createWrite("renamed", 1, 2)));
+
+        identities.put("orders", identities.remove("renamed"));
+
+        assertThat(listReportedCollections(SENTINEL)).containsExactly("orders");
+    }
+
+    @Test
+    void ignoresNewCollectionAfterDropOfSelectedOne() {
+        identities.remove("orders");
+        identities.put("scratch", "third");
+        assertThat(listReportedCollections(createWrite("scratch", 1, 2))).isEmpty();
+
+        identities.remove("scratch");
+        identities.put("orders", "fourth");
+
+        assertThat(listReportedCollections(SENTINEL)).isEmpty();
+        assertThat(detector.needsQueries(List.of(SENTINEL))).isFalse();
+    }
+
+    @Test
     void reportsSelectedTemporaryNameThatNoLongerExistsAndKeepsItsEvents() {
         DocumentChange write = createWrite("orders_migrating", 1, 2);
         storedDocuments.put("orders", write.document());
