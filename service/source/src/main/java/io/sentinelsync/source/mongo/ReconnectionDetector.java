@@ -1,6 +1,11 @@
 package io.sentinelsync.source.mongo;
 
 import com.mongodb.ServerAddress;
+import com.mongodb.connection.ClusterDescription;
+import com.mongodb.connection.ConnectionId;
+import com.mongodb.connection.ServerDescription;
+import com.mongodb.connection.TopologyVersion;
+import com.mongodb.event.ServerHeartbeatStartedEvent;
 import com.mongodb.event.ServerHeartbeatSucceededEvent;
 import com.mongodb.event.ServerMonitorListener;
 import java.util.List;
@@ -11,15 +16,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
+import org.bson.BsonObjectId;
+import org.bson.types.ObjectId;
 
 /**
- * Counts the heartbeats after which an address may lead to another writable server. The driver reports a heartbeat
- * before it selects that server again. Thread-safe.
+ * Counts the changes after which an address may lead to another writable server. The driver selects a server as soon as
+ * its monitor's handshake ends, and reports only later heartbeats, so every selection is inspected too. Thread-safe.
  */
 final class ReconnectionDetector {
     private record Monitor(Object clientKey, ServerAddress server) {}
 
     private final Map<Monitor, Object> identities = new ConcurrentHashMap<>();
+    private final Map<Monitor, Long> connectionNumbers = new ConcurrentHashMap<>();
     private final Set<ServerAddress> writableServers = ConcurrentHashMap.newKeySet();
 
     /** The random start keeps apart the generations of different processes. */
@@ -30,6 +38,13 @@ final class ReconnectionDetector {
     ServerMonitorListener createListener(Object clientKey) {
         return new ServerMonitorListener() {
             @Override
+            public void serverHearbeatStarted(ServerHeartbeatStartedEvent event) {
+                ConnectionId connection = event.getConnectionId();
+                connectionNumbers.put(
+                        new Monitor(clientKey, connection.getServerId().getAddress()), connection.getLocalValue());
+            }
+
+            @Override
             public void serverHeartbeatSucceeded(ServerHeartbeatSucceededEvent event) {
                 if (ServerHealth.isWritable(event.getReply())) {
                     ServerAddress server = event.getConnectionId().getServerId().getAddress();
@@ -39,11 +54,27 @@ final class ReconnectionDetector {
         };
     }
 
+    /** Must precede each selection among the servers of {@code cluster} by the client with {@code clientKey}. */
+    void inspectServers(Object clientKey, ClusterDescription cluster) {
+        for (ServerDescription server : cluster.getServerDescriptions()) {
+            if (server.isPrimary()) {
+                var monitor = new Monitor(clientKey, server.getAddress());
+                TopologyVersion version = server.getTopologyVersion();
+                ObjectId electionId = server.getElectionId();
+                recordIdentity(
+                        monitor,
+                        version != null && electionId != null
+                                ? List.of(new BsonObjectId(version.getProcessId()), new BsonObjectId(electionId))
+                                : connectionNumbers.getOrDefault(monitor, 0L));
+            }
+        }
+    }
+
     long getGeneration() {
         return generation.get();
     }
 
-    private void recordIdentity(Monitor monitor, Object identity) {
+    private synchronized void recordIdentity(Monitor monitor, Object identity) {
         Object previous = identities.put(monitor, identity);
         if (writableServers.add(monitor.server()) || (previous != null && !previous.equals(identity))) {
             generation.incrementAndGet();
@@ -55,6 +86,6 @@ final class ReconnectionDetector {
         BsonDocument hello = event.getReply();
         return hello.containsKey("electionId") && hello.get("topologyVersion") instanceof BsonDocument version
                 ? List.of(version.get("processId", BsonNull.VALUE), hello.get("electionId"))
-                : event.getConnectionId();
+                : event.getConnectionId().getLocalValue();
     }
 }

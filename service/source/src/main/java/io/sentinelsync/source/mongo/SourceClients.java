@@ -258,11 +258,15 @@ final class SourceClients implements AutoCloseable {
     }
 
     private MongoClientSettings.Builder configureClient(Duration readTimeout, Duration heartbeatInterval) {
+        Object clientKey = List.of(readTimeout, heartbeatInterval);
         return MongoClientSettings.builder(requireResolved(driverSettings))
                 .applyToSocketSettings(socket -> socket.readTimeout(readTimeout.toMillis(), MILLISECONDS))
                 .applyToServerSettings(server -> server.heartbeatFrequency(heartbeatInterval.toMillis(), MILLISECONDS))
-                .applyToServerSettings(server -> server.addServerMonitorListener(
-                        reconnections.createListener(List.of(readTimeout, heartbeatInterval))))
-                .applyToClusterSettings(cluster -> cluster.serverSelector(selector));
+                .applyToServerSettings(
+                        server -> server.addServerMonitorListener(reconnections.createListener(clientKey)))
+                .applyToClusterSettings(cluster -> cluster.serverSelector(candidates -> {
+                    reconnections.inspectServers(clientKey, candidates);
+                    return selector.select(candidates);
+                }));
     }
 }

@@ -10,6 +10,8 @@ import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,25 @@ class SentinelCollectionIT extends MongoSourceFixture {
         server.runAdminCommand("{replSetStepDown: 1, force: true}");
 
         pollInSameThread().until(() -> source.getConnectionGeneration() > initialGeneration);
+    }
+
+    @Test
+    void raisesConnectionGenerationBeforeFirstCommandInsteadOfAtFirstHeartbeat() {
+        source.replaceSentinel(null, createSentinel(1, 1));
+        var generationAtBump = new AtomicLong();
+
+        try (MongoSource connecting = MongoSource.connect(new SourceSettings(server.getUri(), database, TIMEOUT))) {
+            connecting.bumpSentinel(1, 1, 100, BsonDocument.parse("{nonce: 7}"), () -> {
+                generationAtBump.set(connecting.getConnectionGeneration());
+                return true;
+            });
+            pollInSameThread().until(connecting::isReachable);
+
+            await().during(Duration.ofSeconds(1))
+                    .atMost(TIMEOUT)
+                    .failFast(() -> connecting.getConnectionGeneration() != generationAtBump.get())
+                    .until(() -> connecting.getConnectionGeneration() == generationAtBump.get());
+        }
     }
 
     @Test
