@@ -4,6 +4,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.bson.BsonDocument;
@@ -58,6 +59,12 @@ public interface Source extends SentinelStore, AutoCloseable {
 
     /** Returns 1 to {@code maxRangeCount} ascending, adjacent ranges of similar size that cover every possible key. */
     List<KeyRange> splitKeyRanges(String collection, int maxRangeCount);
+
+    /**
+     * Returns the highest key of {@code range} that has the type of its start, or empty if the source does not find one quickly.
+     * It is only a hint at which to split {@code range}: higher keys can exist.
+     */
+    Optional<DocumentKey> findLastKey(String collection, KeyRange range);
 
     /**
      * Reads the sentinel and then, on the same server, the first documents of {@code range}: at most

@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -439,6 +440,14 @@ final class ModelSource {
         ranges.add(new PendingRange(
                 name, new KeyRange(start, DocumentKey.AFTER_ALL), rangeDocumentCount, ranges.size() % CHANNEL_COUNT));
         return ranges;
+    }
+
+    Optional<DocumentKey> findLastKey(PendingRange range) {
+        return Stream.ofNullable(selectReadState().collections.get(range.collection()))
+                .flatMap(stored -> stored.documents().keySet().stream())
+                .map(KEYS::get)
+                .filter(range.keys()::containsKey)
+                .max(DocumentKey::compareTo);
     }
 
     Chunk readChunk(PendingRange request, int maxDocumentCount) {

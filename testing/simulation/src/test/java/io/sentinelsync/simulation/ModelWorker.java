@@ -17,6 +17,7 @@ import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -96,7 +98,7 @@ final class ModelWorker implements ScanWorker.ChunkSource {
         var arrival = new CompletableFuture<Q>();
         process.runTask(() -> arrival.complete(request));
         CompletableFuture<R> call = arrival.thenCompose(unused -> (CompletableFuture<R>)
-                (method.equals(ScanMethods.READ_CHUNK)
+                (method.equals(ScanMethods.READ_CHUNK) || method.equals(ScanMethods.READ_TAIL)
                         ? worker.readChunk((ReadRequest) request)
                         : readRows((RowsRequest) request)));
         openCalls.removeIf(CompletableFuture::isDone);
@@ -122,6 +124,11 @@ final class ModelWorker implements ScanWorker.ChunkSource {
                             streams, range, chunkTransform.apply(simulation.source.readChunk(range, maxDocumentCount)));
                 })
                 .thenApplyAsync(chunk -> chunk, task -> reader.scheduleTask(simulation.chunkDelay.toNanos(), task));
+    }
+
+    @Override
+    public CompletableFuture<Optional<DocumentKey>> findLastKey(PendingRange range) {
+        return process.callSource(() -> simulation.source.findLastKey(range));
     }
 
     @Override

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +84,24 @@ class UnreportedChangeTest extends ScenarioTestBase {
         stream.getLeader().protocol.setScansPaused(false);
         assertAnswerEqualsSource();
         assertThat(findStall()).isNull();
+        assertConvergesWithoutResnapshot();
+    }
+
+    @Test
+    void answersDuringLoadThatIsFasterThanScan() {
+        // The worker reads 5 documents per second at most, and the load adds 10.
+        simulation.workers.forEach(worker -> worker.chunkTransform = UnreportedChangeTest::keepFirstDocument);
+        simulation.chunkDelay = Duration.ofMillis(200);
+        for (int id = 0; id < ModelSource.MAX_DOCUMENT_COUNT; id++) {
+            int startId = id;
+            loop.scheduleTask(Duration.ofMillis(100L * id), () -> putParts(startId, startId + 1));
+        }
+        loop.runFor(Duration.ofMillis(500));
+
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(19));
+
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
         assertConvergesWithoutResnapshot();
     }
 
@@ -208,6 +230,19 @@ class UnreportedChangeTest extends ScenarioTestBase {
         assertThat(findStall()).isNotNull();
         assertThat(findStall().code()).isEqualTo("COLLECTION_SCAN_PENDING");
         assertThat(findStall().message()).contains("collection=parts");
+    }
+
+    private static Chunk keepFirstDocument(Chunk chunk) {
+        if (chunk.documents().size() <= 1) {
+            return chunk;
+        }
+        DocumentKey end = chunk.documents().get(0).key().getSuccessor();
+        KeyRange lastRange = Objects.requireNonNullElse(chunk.remainingRange(), chunk.coveredRange());
+        return new Chunk(
+                chunk.sentinel(),
+                chunk.documents().subList(0, 1),
+                new KeyRange(chunk.coveredRange().start(), end),
+                new KeyRange(end, lastRange.end()));
     }
 
     private Reason findStall() {

@@ -114,6 +114,18 @@ class DocumentDbEngineTest {
     }
 
     @Test
+    void findsLastKeyWithTypeOfRangeStart() {
+        List<BsonValue> ids = List.of(new BsonInt32(1), new BsonInt32(2), new BsonInt32(3), new BsonString("text"));
+        List<DocumentKey> keys = ids.stream().map(DocumentKey::fromBsonValue).toList();
+        ids.forEach(id -> simulator.getCollection("items").insertOne(new BsonDocument("_id", id)));
+
+        assertThat(source.findLastKey("items", new KeyRange(keys.get(0).getSuccessor(), DocumentKey.AFTER_ALL)))
+                .contains(keys.get(2));
+        assertThat(source.findLastKey("items", new KeyRange(keys.get(2).getSuccessor(), DocumentKey.AFTER_ALL)))
+                .isEmpty();
+    }
+
+    @Test
     void advancesThroughRangeThatIsTooLongForOneFilteredQuery() {
         source.close();
         source = connectSource(Duration.ofMillis(500), false);

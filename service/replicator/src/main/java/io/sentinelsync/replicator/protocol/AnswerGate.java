@@ -6,7 +6,6 @@ import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.log.Reason;
-import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.CatalogCheck;
@@ -14,7 +13,6 @@ import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.stream.StreamState;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -225,20 +223,17 @@ final class AnswerGate {
         if (current == null || !current.hasReply || nowNanos - current.replyNanos < stallTimeoutNanos) {
             return null;
         }
-        List<PendingRange> awaited = ranges.listRanges().stream()
-                .filter(range -> current.unscannedCollections.contains(range.collection()))
-                .toList();
+        Set<String> awaited = ranges.listCollections();
+        awaited.retainAll(current.unscannedCollections);
         if (awaited.isEmpty()) {
             return null;
         }
-        long documentCount =
-                awaited.stream().mapToLong(PendingRange::estimatedDocumentCount).sum();
-        return Reason.of(ReplicatorError.COLLECTION_SCAN_PENDING, """
+        String message = """
                 Checkpoint requests wait for the scan of collection=%s, which a rename or truncation may have changed \
-                without events: estimatedRemainingDocumentCount=%d. Checkpoints continue. Remedy: wait for the scan, or \
-                raise replicator.scan_bytes_per_second if it is set.\
-                """.formatted(
-                        awaited.get(0).collection(), documentCount));
+                without events. Checkpoints continue. Remedy: wait for the scan, or raise \
+                replicator.scan_bytes_per_second if it is set.\
+                """.formatted(awaited.iterator().next());
+        return Reason.of(ReplicatorError.COLLECTION_SCAN_PENDING, message);
     }
 
     private boolean needsPoll(Check current) {

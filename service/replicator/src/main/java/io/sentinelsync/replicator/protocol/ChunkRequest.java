@@ -11,8 +11,11 @@ import java.util.List;
  *
  * @param ranges pending ranges of one channel; not empty
  * @param allowsSplit whether the chunk may start inside a range, which leaves the stream with one more range
+ * @param prefersTail whether the chunk should start after the last key that the source has in the only range. It requires {@code
+ *     allowsSplit}. The RPC method implies it, so {@link #writeTo} omits it
  */
-public record ChunkRequest(List<PendingRange> ranges, int maxDocumentCount, boolean allowsSplit, Priority priority) {
+public record ChunkRequest(
+        List<PendingRange> ranges, int maxDocumentCount, boolean allowsSplit, Priority priority, boolean prefersTail) {
     /** In rising order, which reads a worker starts first, and for which other streams it may delay a read. */
     public enum Priority {
         /** No confirmation waits for the scan. It waits for any stream. */
@@ -21,6 +24,14 @@ public record ChunkRequest(List<PendingRange> ranges, int maxDocumentCount, bool
         URGENT,
         /** An urgent scan that is too small to be worth sharing. */
         IMMEDIATE
+    }
+
+    public ChunkRequest(List<PendingRange> ranges, int maxDocumentCount, boolean allowsSplit, Priority priority) {
+        this(ranges, maxDocumentCount, allowsSplit, priority, false);
+    }
+
+    public ChunkRequest withTailPreference() {
+        return new ChunkRequest(ranges, maxDocumentCount, allowsSplit, priority, true);
     }
 
     public boolean isUrgent() {

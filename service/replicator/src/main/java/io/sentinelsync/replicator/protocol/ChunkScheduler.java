@@ -1,5 +1,7 @@
 package io.sentinelsync.replicator.protocol;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -9,6 +11,8 @@ import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkScan.Phase;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,6 +37,9 @@ final class ChunkScheduler {
 
     private static final int MAX_OFFERED_RANGES = 32;
 
+    /** A read of a tail leaves a shorter one if more than a chunk is inserted meanwhile, or if the source names no last key. */
+    private static final int MAX_TAIL_READ_COUNT = 16;
+
     private final PendingRanges ranges;
     private final IndexOverlay index;
     private final BarrierScheduler barriers;
@@ -44,6 +51,8 @@ final class ChunkScheduler {
 
     /** The sentinel events by counter, since the oldest low watermark of a scan that awaits one. */
     private final NavigableMap<Long, SentinelId> sentinelEvents = new TreeMap<>();
+
+    private final Multiset<String> tailReadCounts = HashMultiset.create();
 
     private long lastScanId;
     private long digestBytesPerDocument = 64;
@@ -66,18 +75,44 @@ final class ChunkScheduler {
         return scans.size() < ranges.getChannels().size() && failures.isRetryDue(nowNanos);
     }
 
-    /** Sends a request on each idle channel, with {@code sentinel}, the event that was just applied, as its low watermark. */
-    void startReads(SentinelId sentinel, ResourceLimits limits, ChunkRequest.Priority priority) {
+    /**
+     * Sends a request on each idle channel, with {@code sentinel}, the event that was just applied, as its low watermark.
+     *
+     * @param prefersTails whether the keys after a collection's last one are read early. Later inserts there are then outside the
+     *     pending ranges, so a load in key order cannot prolong the scan
+     */
+    void startReads(SentinelId sentinel, ResourceLimits limits, ChunkRequest.Priority priority, boolean prefersTails) {
+        if (!tailReadCounts.isEmpty()) {
+            tailReadCounts.retainAll(ranges.listCollections());
+        }
         long digestBytes = limits.scanBytes() / 2 / ranges.getChannels().size();
         int maxDocumentCount = Ints.saturatedCast(Math.max(1, digestBytes / digestBytesPerDocument));
         for (int channel : ranges.getChannels()) {
             if (!scans.containsKey(channel)) {
                 List<PendingRange> offered = ranges.listRanges(channel, MAX_OFFERED_RANGES);
-                scans.put(channel, new ChunkScan(++lastScanId, sentinel, offered));
                 boolean allowsSplit = ranges.getCount() < MAX_RANGE_COUNT;
-                effects.readChunk(lastScanId, new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority));
+                PendingRange unbounded = prefersTails && allowsSplit ? findUnboundedRange(offered) : null;
+                if (unbounded != null) {
+                    tailReadCounts.add(unbounded.collection());
+                    // The estimate stays with the keys before the tail.
+                    offered = List.of(unbounded.withKeys(unbounded.keys(), 0));
+                }
+                scans.put(channel, new ChunkScan(++lastScanId, sentinel, offered));
+                effects.readChunk(
+                        lastScanId,
+                        new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority, unbounded != null));
             }
         }
+    }
+
+    /** Skips a range of all keys, because its first chunk is the only one of a small collection. */
+    private @Nullable PendingRange findUnboundedRange(List<PendingRange> offered) {
+        return offered.stream()
+                .filter(range -> range.keys().end().equals(DocumentKey.AFTER_ALL)
+                        && !range.keys().equals(KeyRange.ALL)
+                        && tailReadCounts.count(range.collection()) < MAX_TAIL_READ_COUNT)
+                .findFirst()
+                .orElse(null);
     }
 
     void observeChange(EvaluatedDocument document) {
@@ -199,6 +234,7 @@ final class ChunkScheduler {
 
     /** Ignores every chunk of {@code collections} that was requested so far. Their ranges must already be removed. */
     void withdrawCollections(Collection<String> collections) {
+        tailReadCounts.removeAll(collections);
         for (ChunkScan scan : List.copyOf(scans.values())) {
             if (!scan.withdrawCollections(collections)) {
                 discardScan(scan);

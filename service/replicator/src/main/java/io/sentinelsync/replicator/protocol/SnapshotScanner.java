@@ -294,7 +294,13 @@ final class SnapshotScanner {
         boolean isSmall = estimatedDocumentCount < MIN_SHARED_DOCUMENT_COUNT
                 || (isUrgent && reason.hasCode(ReplicatorError.RULES_CHANGED));
         Priority urgency = isSmall ? Priority.IMMEDIATE : Priority.URGENT;
-        chunks.startReads(sentinel, limits, isUrgent || answers.isWaitingForScan() ? urgency : Priority.BACKGROUND);
+        boolean canDelayAnswers =
+                sequencer.getState() == StreamState.STREAMING && pollHealth.hasReply() && pollHealth.hasSilentChanges();
+        chunks.startReads(
+                sentinel,
+                limits,
+                isUrgent || answers.isWaitingForScan() ? urgency : Priority.BACKGROUND,
+                canDelayAnswers);
     }
 
     void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {

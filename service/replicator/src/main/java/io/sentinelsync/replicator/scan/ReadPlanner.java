@@ -58,6 +58,10 @@ final class ReadPlanner {
     }
 
     private static boolean isWorthWaitingFor(Participant first, Participant other) {
+        if (first.request.prefersTail() || other.request.prefersTail()) {
+            // The start of such a read is unknown, so another stream might not accept it.
+            return first.streamId.equals(other.streamId);
+        }
         return other.phase == Phase.WAITING
                 || switch (first.request.priority()) {
                     case BACKGROUND -> true;

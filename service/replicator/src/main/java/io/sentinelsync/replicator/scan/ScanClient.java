@@ -57,13 +57,14 @@ public final class ScanClient {
 
     public CompletableFuture<Optional<ChunkDigest>> readChunk(ChunkRequest request) {
         long startNanos = environment.getNanos();
-        return callWorker(selectWorker(request.getChannel()), ScanMethods.READ_CHUNK, new ReadRequest(rulesId, request))
-                .thenApply(digest -> {
-                    if (digest.isPresent()) {
-                        recordRead(Duration.ofNanos(environment.getNanos() - startNanos));
-                    }
-                    return digest;
-                });
+        NodeId worker = request.prefersTail() ? environment.getNodeId() : selectWorker(request.getChannel());
+        var method = request.prefersTail() ? ScanMethods.READ_TAIL : ScanMethods.READ_CHUNK;
+        return callWorker(worker, method, new ReadRequest(rulesId, request)).thenApply(digest -> {
+            if (digest.isPresent()) {
+                recordRead(Duration.ofNanos(environment.getNanos() - startNanos));
+            }
+            return digest;
+        });
     }
 
     /** Compares the hashes, and fetches the rows that differ. */

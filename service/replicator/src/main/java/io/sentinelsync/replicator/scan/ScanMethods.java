@@ -28,6 +28,18 @@ public final class ScanMethods {
                     (digest, writer) -> writer.writeList(digest.stream().toList(), ChunkDigest::writeTo),
                     reader -> reader.readList(ChunkDigest::readFrom).stream().findFirst()));
 
+    /** {@link #READ_CHUNK} for a request with {@code prefersTail}. A leader calls only its own node, so it needs no feature level. */
+    public static final RpcMethod<ReadRequest, Optional<ChunkDigest>> READ_TAIL = new RpcMethod<>(
+            "scan.readTail",
+            TrafficClass.BULK,
+            new Codec<>(
+                    (request, writer) -> request.chunk()
+                            .writeTo(writer.writeLong(request.streamId().value())),
+                    reader -> new ReadRequest(
+                            new StreamId(reader.readLong()),
+                            ChunkRequest.readFrom(reader).withTailPreference())),
+            READ_CHUNK.responseCodec());
+
     public static final RpcMethod<RowsRequest, Bytes> READ_ROWS = new RpcMethod<>(
             "scan.readRows", TrafficClass.BULK, new Codec<>(RowsRequest::writeTo, RowsRequest::readFrom), Codec.BYTES);
 

@@ -29,12 +29,14 @@ import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.stream.compression.RowCompressor;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -117,6 +119,11 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     }
 
     @Override
+    public CompletableFuture<Optional<DocumentKey>> findLastKey(PendingRange range) {
+        return CompletableFuture.supplyAsync(() -> source.findLastKey(range.collection(), range.keys()), blockingPool);
+    }
+
+    @Override
     public CompletableFuture<EncodedChunk> evaluateChunk(StreamId streamId, String collection, Chunk chunk) {
         return CompletableFuture.supplyAsync(
                 () -> new EncodedChunk(collection, chunk, getRules(streamId).evaluator()), scanPool);
@@ -178,9 +185,10 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     private void registerHandlers(ScanWorker worker) {
         Rpc rpc = cluster.rpc();
-        rpc.register(
-                ScanMethods.READ_CHUNK,
-                request -> awaitRules(request.streamId()).thenCompose(unused -> worker.readChunk(request)));
+        for (var method : List.of(ScanMethods.READ_CHUNK, ScanMethods.READ_TAIL)) {
+            rpc.register(
+                    method, request -> awaitRules(request.streamId()).thenCompose(unused -> worker.readChunk(request)));
+        }
         rpc.register(
                 ScanMethods.READ_ROWS,
                 request -> worker.readRows(request).thenApply(rows -> {

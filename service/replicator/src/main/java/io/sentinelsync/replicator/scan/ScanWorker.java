@@ -20,6 +20,8 @@ import io.sentinelsync.replicator.scan.ReadThrottle.Permit;
 import io.sentinelsync.replicator.scan.ScanMethods.ReadRequest;
 import io.sentinelsync.replicator.scan.ScanMethods.RowsRequest;
 import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,6 +67,9 @@ public final class ScanWorker {
         /** With {@code allowsFilter}, the source may skip documents that none of {@code streams} selects. */
         CompletableFuture<Chunk> readChunk(
                 List<StreamId> streams, PendingRange range, int maxDocumentCount, boolean allowsFilter);
+
+        /** Returns a key near the end of {@code range}. Any result gives a correct scan. */
+        CompletableFuture<Optional<DocumentKey>> findLastKey(PendingRange range);
 
         CompletableFuture<EncodedChunk> evaluateChunk(StreamId streamId, String collection, Chunk chunk);
     }
@@ -225,9 +230,24 @@ public final class ScanWorker {
         long readId = ++lastReadId;
         List<StreamId> streams = members.stream().map(member -> member.streamId).toList();
         Futures.onCompletion(
-                source.readChunk(streams, read.range(), permit.documentCount(), allowsFilter(streams, nowNanos)),
+                read.getFirst().request.prefersTail()
+                        ? readTail(streams, read.range(), permit.documentCount())
+                        : source.readChunk(
+                                streams, read.range(), permit.documentCount(), allowsFilter(streams, nowNanos)),
                 (chunk, failure) -> evaluateChunk(read, readId, permit, failure == null ? chunk : null, failure),
                 environment.getExecutor());
+    }
+
+    /** Reads the keys of {@code range} that follow its last one, or its first keys if the source names none. */
+    private CompletableFuture<Chunk> readTail(List<StreamId> streams, PendingRange range, int maxDocumentCount) {
+        KeyRange keys = range.keys();
+        return source.findLastKey(range).thenCompose(lastKey -> {
+            DocumentKey start = lastKey.map(DocumentKey::getSuccessor)
+                    .filter(keys::containsKey)
+                    .orElse(keys.start());
+            return source.readChunk(
+                    streams, range.withKeys(new KeyRange(start, keys.end()), 0), maxDocumentCount, false);
+        });
     }
 
     /**

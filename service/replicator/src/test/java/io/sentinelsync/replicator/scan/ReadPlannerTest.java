@@ -22,6 +22,17 @@ class ReadPlannerTest {
         assertThat(ReadPlanner.planRead(List.of(background, urgent)).members()).containsExactly(urgent);
     }
 
+    @Test
+    void sharesNoReadOfTail() {
+        Participant other = createParticipant(2, Priority.URGENT);
+        var earlier = new Participant(new StreamId(1), other.request.withTailPreference(), 1, 3);
+        var later = new Participant(new StreamId(3), other.request.withTailPreference(), 3, 3);
+
+        assertThat(ReadPlanner.planRead(List.of(earlier, other, later)).members())
+                .containsExactly(earlier);
+        assertThat(ReadPlanner.planRead(List.of(other, later)).members()).containsExactly(other);
+    }
+
     private static Participant createParticipant(int queuedAtNanos, Priority priority) {
         var range = new PendingRange("collection" + queuedAtNanos, KeyRange.ALL, 1, 0);
         return new Participant(

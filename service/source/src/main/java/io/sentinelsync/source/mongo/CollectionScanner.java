@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -39,6 +40,9 @@ final class CollectionScanner {
 
     /** A split runs three queries at most, which together must end before its caller's timeout of 10 s. */
     private static final Duration MAX_SAMPLING_TIME = Duration.ofSeconds(2);
+
+    /** A source that cannot read its index backwards sorts the whole range. */
+    private static final Duration MAX_LAST_KEY_TIME = Duration.ofSeconds(1);
 
     private static final int VISIT_BATCH_SIZE = 2000;
 
@@ -142,6 +146,14 @@ final class CollectionScanner {
         }
         ranges.add(new KeyRange(start, DocumentKey.AFTER_ALL));
         return ranges;
+    }
+
+    Optional<DocumentKey> findLastKey(KeyRange range) {
+        return KeyConditions.createConditions(range).stream()
+                .findFirst()
+                .flatMap(new KeySampler(session, collection, MAX_LAST_KEY_TIME)::findLastId)
+                .map(DocumentKey::fromBsonValue)
+                .filter(key -> isExpressible(key) && range.containsKey(key));
     }
 
     Chunk readChunk(StreamId streamId, KeyRange range, BsonDocument filter, int maxDocumentCount) {

@@ -8,6 +8,7 @@ import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -63,6 +64,16 @@ final class KeySampler {
         return extremes.size() == 2
                 ? IdInterpolation.interpolateIds(extremes.get(0), extremes.get(1), rangeCount)
                 : ids;
+    }
+
+    /** Returns the highest {@code _id} that matches {@code keyCondition}. Fails only if the source is unavailable. */
+    Optional<BsonValue> findLastId(BsonDocument keyCondition) {
+        BsonDocument find = new BsonDocument("find", new BsonString(collection))
+                .append("filter", new BsonDocument("_id", keyCondition));
+        find.putAll(BsonDocument.parse("{sort: {_id: -1}, projection: {_id: 1}, limit: 1}"));
+        List<BsonValue> ids = new ArrayList<>();
+        tryQuery(find, ids::add);
+        return ids.stream().findFirst();
     }
 
     /** Passes the {@code _id} of each result to {@code consumer}, and returns whether the query completed. */

@@ -283,6 +283,11 @@ public final class MongoSource implements Source {
     }
 
     @Override
+    public Optional<DocumentKey> findLastKey(String collection, KeyRange range) {
+        return runScan(collection, scanner -> scanner.findLastKey(range));
+    }
+
+    @Override
     public Chunk readChunk(
             StreamId streamId, String collection, KeyRange range, BsonDocument filter, int maxDocumentCount) {
         checkArgument(maxDocumentCount > 0, "maxDocumentCount=%s is not positive", maxDocumentCount);
