@@ -11,37 +11,93 @@ import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ReplicatedLogTest {
     @TempDir
     Path directory;
 
-    @Test
-    void appliesPipelinedEntriesInCallOrder() throws IOException {
+    /** A loaded machine can cause an election at any time. The entries that it discards form the next pipeline. */
+    @ParameterizedTest(name = "forcesElection={0}")
+    @ValueSource(booleans = {false, true})
+    void appliesPipelinedEntriesInCallOrder(boolean forcesElection) throws IOException {
         try (var group = new TestGroup(directory, 3)) {
-            List<Bytes> entries = IntStream.range(0, 1000)
+            List<TestGroup.Node> nodes =
+                    IntStream.range(0, 3).mapToObj(group::getNode).toList();
+            nodes.forEach(node -> node.state().purgeHold = 0);
+            List<Bytes> pendingEntries = IntStream.range(0, 1000)
                     .mapToObj(seed -> TestGroup.createEntry(-seed, seed % 100 == 0 ? 400_000 : 100))
                     .toList();
-            ReplicatedLog log = group.getNode(group.awaitLeader()).log();
-            List<CompletableFuture<Bytes>> results =
-                    entries.stream().map(log::append).toList();
-            for (int position = 0; position < entries.size(); position++) {
-                assertThat(log.readEntry(
-                                Long.parseLong(results.get(position).join().toUtf8())))
-                        .isEqualTo(entries.get(position));
-                group.acknowledgedHashes.add(entries.get(position).computeHash());
+            Map<Long, Bytes> acknowledgedEntries = new HashMap<>();
+            for (int round = 0; !pendingEntries.isEmpty(); round++) {
+                var log = (RatisLog) group.getNode(group.awaitLeader()).log();
+                List<CompletableFuture<Bytes>> results = new ArrayList<>();
+                for (Bytes entry : pendingEntries) {
+                    results.add(log.append(entry));
+                    if (forcesElection && round == 0 && results.size() == 500) {
+                        log.getRunningMember()
+                                .getLeaderOperations()
+                                .stepDown()
+                                .exceptionally(deposed -> null)
+                                .join();
+                    }
+                }
+                for (int index = 0; index < results.size(); index++) {
+                    try {
+                        long logIndex = Long.parseLong(results.get(index).join().toUtf8());
+                        assertThat(acknowledgedEntries.put(logIndex, pendingEntries.get(index)))
+                                .isNull();
+                    } catch (CompletionException e) {
+                        assertThat(e).matches(failure -> ServiceException.hasCode(failure, RaftError.NOT_LEADER));
+                    }
+                }
+                if (results.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+                    awaitLeadershipLosses(nodes, round + 1);
+                }
+
+                // An entry that is not applied before this no-op can never commit.
+                long noOpIndex = group.callLeader(ReplicatedLog::commitNoOp);
+                await().atMost(TestGroup.TIMEOUT)
+                        .until(() -> nodes.stream().allMatch(node -> node.log().getAppliedIndex() >= noOpIndex));
+                assertThat(log.readEntry(noOpIndex)).isNull();
+                acknowledgedEntries.forEach(
+                        (index, entry) -> assertThat(log.readEntry(index)).isEqualTo(entry));
+                List<Long> appliedHashes = nodes.get(0).state().getHashes();
+                List<Bytes> discardedEntries = new ArrayList<>();
+                for (int index = 0; index < results.size(); index++) {
+                    Bytes entry = pendingEntries.get(index);
+                    if (results.get(index).isCompletedExceptionally() && !appliedHashes.contains(entry.computeHash())) {
+                        discardedEntries.add(entry);
+                    } else {
+                        group.acknowledgedHashes.add(entry.computeHash());
+                    }
+                }
+                assertThat(appliedHashes).isEqualTo(group.acknowledgedHashes);
+                pendingEntries = discardedEntries;
             }
-            assertThat(log.readEntry(log.commitNoOp().join())).isNull();
             group.awaitConvergence();
         }
+    }
+
+    private static void awaitLeadershipLosses(List<TestGroup.Node> nodes, int minLossCount) {
+        await().atMost(TestGroup.TIMEOUT)
+                .untilAsserted(() -> assertThat(nodes.stream()
+                                .flatMap(node -> node.state().leadershipEvents.stream())
+                                .filter("lost"::equals))
+                        .hasSizeGreaterThanOrEqualTo(minLossCount));
     }
 
     @Test
