@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -38,6 +39,8 @@ final class InboundHandler {
     private final RatisMember member;
     private final RaftServer.Division division;
     private final RatisTransport transport;
+    private final AtomicLong startedTruncationCount = new AtomicLong();
+    private final AtomicLong finishedTruncationCount = new AtomicLong();
     private CompletableFuture<?> lastDurableReply = completedFuture(null);
     private long lastLeaderTerm;
 
@@ -119,8 +122,7 @@ final class InboundHandler {
             group.setUnverified(request.unverified());
             member.setReplicatedIndex(request.replicatedIndex());
         }
-        CompletableFuture<AppendEntriesReplyProto> reply =
-                ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request.body());
+        CompletableFuture<AppendEntriesReplyProto> reply = appendEntries(request.body());
         if (request.durable()) {
             // Ratis acknowledges a resent entry at once, even if its first copy is still queued for the disk.
             reply = reply.thenCombine(lastDurableReply, (body, earlier) -> body);
@@ -137,6 +139,16 @@ final class InboundHandler {
                             .isReachable(request.header().sender().id()),
                     body);
         });
+    }
+
+    /** Returns how many requests that can truncate the log have been passed to Ratis. Thread-safe. */
+    long getStartedTruncationCount() {
+        return startedTruncationCount.get();
+    }
+
+    /** Returns how many requests that can truncate the log have reached the disk or failed. Thread-safe. */
+    long getFinishedTruncationCount() {
+        return finishedTruncationCount.get();
     }
 
     RaftProtocol.VoteReply handleVote(RequestVoteRequestProto request) throws IOException {
@@ -208,6 +220,23 @@ final class InboundHandler {
                         .setLeaderTerm(division.getInfo().getCurrentTerm())
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build());
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
+            throws IOException {
+        var protocol = (RaftServerAsynchronousProtocol) division;
+        if (request.getEntriesCount() == 0
+                || request.getEntries(0).getIndex() > member.getLastEntry().index()) {
+            return protocol.appendEntriesAsync(request);
+        }
+        startedTruncationCount.incrementAndGet();
+        try {
+            return protocol.appendEntriesAsync(request)
+                    .whenComplete((reply, failure) -> finishedTruncationCount.incrementAndGet());
+        } catch (IOException | RuntimeException e) {
+            finishedTruncationCount.incrementAndGet();
+            throw e;
+        }
     }
 
     /**

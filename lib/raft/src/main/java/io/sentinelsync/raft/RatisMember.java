@@ -275,6 +275,7 @@ final class RatisMember {
     }
 
     LogEntryProto readRecord(long index) {
+        long finishedTruncationCount = inbound.getFinishedTruncationCount();
         try {
             LogEntryProto record = division.getRaftLog().get(index);
             if (record != null) {
@@ -283,6 +284,14 @@ final class RatisMember {
         } catch (RaftLogIOException | IllegalArgumentException e) {
             // A purge can delete the segment during the read, and a closed log refuses it.
             if (index >= getFirstIndex()) {
+                // Ratis loads a segment without the log's lock, and truncates it in memory before it renames the file.
+                if (inbound.getStartedTruncationCount() > finishedTruncationCount) {
+                    throw new ServiceException(
+                            RaftError.LOG_RECOVERING,
+                            "The log of %s was truncated during the read of index=%d. Retry the read."
+                                    .formatted(group, index),
+                            e);
+                }
                 reportFailure(e);
             }
         }

@@ -36,7 +36,8 @@ public interface ReplicatedLog extends AutoCloseable {
     /**
      * Reads the committed entry at {@code index}, which can block on the disk. Returns null for Raft's own entries.
      *
-     * @throws ServiceException LOG_PURGED if {@code index} is below {@link #getFirstIndex}
+     * @throws ServiceException LOG_PURGED if {@code index} is below {@link #getFirstIndex}, or LOG_RECOVERING while
+     *     this member restarts or truncates its log
      */
     @Nullable
     Bytes readEntry(long index) throws ServiceException;
