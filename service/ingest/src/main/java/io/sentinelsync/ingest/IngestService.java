@@ -61,6 +61,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -186,11 +187,16 @@ public final class IngestService implements AutoCloseable {
     }
 
     private void checkEventsVerified() {
-        if (sentinel.hasUnverifiedEvents()) {
+        OptionalLong generation = provisionalSegments.getRecordingGeneration();
+        if (generation.isPresent() && !isGenerationVerified(generation.getAsLong())) {
             throw new ServiceException(
                     SpoolError.SPOOL_UNAVAILABLE,
                     "The node %s has not verified its connection to the source.".formatted(cluster.nodeId()));
         }
+    }
+
+    private boolean isGenerationVerified(long generation) {
+        return sentinel.isConnectionVerified() && source.getConnectionGeneration() == generation;
     }
 
     private SpoolNode getSpoolNode() {
@@ -205,7 +211,7 @@ public final class IngestService implements AutoCloseable {
                 startProvisionalSpool(unconfirmedMetadata);
                 return;
             }
-            if (running == null && !resolveProvisionalSegments()) {
+            if (!resolveProvisionalSegments() && running == null) {
                 return;
             }
             MetadataView metadata = cluster.metadata().getView();
@@ -235,7 +241,7 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
-    /** Returns false while it is unknown whether a provisional spool has recorded the cluster's database. */
+    /** Returns false while it is unknown whether the marked segments come from the cluster's database. */
     private boolean resolveProvisionalSegments() {
         if (!provisionalSegments.isMarked()) {
             return true;
@@ -243,6 +249,8 @@ public final class IngestService implements AutoCloseable {
         // Generations never repeat, so the later read shows which connection this result is about.
         boolean isVerified = sentinel.isConnectionVerified();
         if (sentinel.findRefusal().isPresent() || !provisionalSegments.isRecordedIn(source.getConnectionGeneration())) {
+            // The events in memory and the reader's position come from the same connection.
+            stopSpool();
             provisionalSegments.deleteSegments();
         } else if (isVerified) {
             provisionalSegments.removeMark();
@@ -438,8 +446,20 @@ public final class IngestService implements AutoCloseable {
             int readerIndex = listSpools().indexOf(cluster.nodeId());
             return refusal.isPresent()
                     ? failedFuture(refusal.get())
-                    : supplyAsync(
-                            () -> new PooledCursor(source.openSharedCursor(owner, readerIndex, filter, token)), pool);
+                    : supplyAsync(() -> new PooledCursor(openReaderCursor(readerIndex, filter, token)), pool);
+        }
+
+        private ChangeCursor openReaderCursor(int readerIndex, CollectionFilter filter, @Nullable ResumeToken token) {
+            while (true) {
+                long generation = source.getConnectionGeneration();
+                ChangeCursor cursor = source.openSharedCursor(SourceReader.READER_ID, readerIndex, filter, token);
+                boolean isVerified = sentinel.isConnectionVerified();
+                if (source.getConnectionGeneration() == generation) {
+                    return new ReaderCursor(cursor, generation, isVerified);
+                }
+                // The cursor can belong to either connection.
+                cursor.close();
+            }
         }
 
         @Override
@@ -450,6 +470,51 @@ public final class IngestService implements AutoCloseable {
         @Override
         public void requestBump() {
             sentinel.requestBarrier(SourceReader.READER_ID, 0);
+        }
+    }
+
+    /**
+     * Delivers events of an unverified connection only into segments that are marked with its generation. A failed fetch
+     * makes the reader open another cursor, which starts a new segment.
+     */
+    private final class ReaderCursor implements ChangeCursor {
+        private final ChangeCursor cursor;
+        private final long generation;
+        private volatile boolean wasVerified;
+
+        ReaderCursor(ChangeCursor cursor, long generation, boolean isVerified) {
+            this.cursor = cursor;
+            this.generation = generation;
+            wasVerified = isVerified;
+        }
+
+        @Override
+        public List<ChangeEvent> fetchBatch(long targetBytes) {
+            List<ChangeEvent> batch = cursor.fetchBatch(targetBytes);
+            if (!wasVerified && isGenerationVerified(generation)) {
+                wasVerified = true;
+            }
+            // A verified cursor on a secondary survives an election, after which its fetch verifies the new connection.
+            boolean isRecordable = wasVerified
+                    ? sentinel.isConnectionVerified()
+                    : source.getConnectionGeneration() == generation && provisionalSegments.tryMarkSegments(generation);
+            if (!isRecordable) {
+                throw new ServiceException(
+                        SpoolError.SPOOL_UNAVAILABLE,
+                        "The node %s has reconnected to the source, and one of the two connections is not verified."
+                                .formatted(cluster.nodeId()));
+            }
+            return batch;
+        }
+
+        @Override
+        public boolean hasAdvanced() {
+            return cursor.hasAdvanced();
+        }
+
+        @Override
+        public void close() {
+            cursor.close();
         }
     }
 

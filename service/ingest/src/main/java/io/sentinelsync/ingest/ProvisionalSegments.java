@@ -9,10 +9,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
- * Marks, in a file that survives a crash, the segments that a provisional spool records. They can come from a copy of the
- * database, so they are served only if the peers verify the connection that delivered them.
+ * Marks, in a file that survives a crash, the segments that a spool records through an unverified connection. They can come
+ * from a copy of the database, so they are served only if the peers verify that same connection. Thread-safe.
  */
 final class ProvisionalSegments {
     /** All segments except {@code earlierSegmentIds} are provisional. */
@@ -22,6 +23,7 @@ final class ProvisionalSegments {
 
     private final SpoolDirectory directory;
     private final Path file;
+    private volatile OptionalLong recordingGeneration = OptionalLong.empty();
 
     ProvisionalSegments(SpoolDirectory directory, Path path) {
         this.directory = directory;
@@ -29,13 +31,22 @@ final class ProvisionalSegments {
     }
 
     /** Deletes the provisional segments of an earlier process, and marks all that are added from now on. */
-    void startRecording(long connectionGeneration) {
+    synchronized void startRecording(long connectionGeneration) {
         deleteSegments();
-        try {
-            DurableFiles.writeFile(file, Json.encode(new Mark(connectionGeneration, directory.listSegments())));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        writeMark(connectionGeneration);
+    }
+
+    /** Marks all segments that are added from now on. Returns false if those of another generation are still marked. */
+    synchronized boolean tryMarkSegments(long connectionGeneration) {
+        if (recordingGeneration.isEmpty()) {
+            writeMark(connectionGeneration);
         }
+        return recordingGeneration.equals(OptionalLong.of(connectionGeneration));
+    }
+
+    /** Returns the connection generation of the mark, if this object has written it. Does not block. */
+    OptionalLong getRecordingGeneration() {
+        return recordingGeneration;
     }
 
     boolean isMarked() {
@@ -46,7 +57,7 @@ final class ProvisionalSegments {
         return readMark().connectionGeneration() == connectionGeneration;
     }
 
-    void deleteSegments() {
+    synchronized void deleteSegments() {
         if (isMarked()) {
             List<Long> earlier = readMark().earlierSegmentIds();
             directory.listSegments().stream()
@@ -57,15 +68,25 @@ final class ProvisionalSegments {
     }
 
     /** The syncs keep a crash from restoring deleted segments without the mark, or the mark after later segments. */
-    void removeMark() {
+    synchronized void removeMark() {
         try {
             Path parent = file.resolveSibling(".");
             DurableFiles.syncPath(parent);
             Files.deleteIfExists(file);
+            recordingGeneration = OptionalLong.empty();
             DurableFiles.syncPath(parent);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void writeMark(long connectionGeneration) {
+        try {
+            DurableFiles.writeFile(file, Json.encode(new Mark(connectionGeneration, directory.listSegments())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        recordingGeneration = OptionalLong.of(connectionGeneration);
     }
 
     private Mark readMark() {

@@ -2,6 +2,7 @@ package io.sentinelsync.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -20,12 +21,14 @@ import io.sentinelsync.ingest.protocol.SpoolSettings;
 import io.sentinelsync.ingest.spool.SegmentRecorder;
 import io.sentinelsync.ingest.spool.Spool;
 import io.sentinelsync.ingest.spool.SpoolDirectory;
+import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
@@ -46,7 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The service on a copy of the metadata that can be stale. Closing it awaits its first reconciliation. */
+/** The service on metadata that can be stale, or on an unverified connection. Closing it awaits its first reconciliation. */
 class ProvisionalSpoolTest {
     private static final NodeId NODE_ID = new NodeId("node-1");
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -54,8 +57,13 @@ class ProvisionalSpoolTest {
     private final FakeMetadata metadata = new FakeMetadata();
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private volatile boolean hasStartedSpool;
-    private long connectionGeneration = 1;
-    private boolean isConnectionVerified;
+    private volatile long connectionGeneration = 1;
+    private volatile boolean isConnectionVerified;
+
+    /** The source has the sentinel events from counter 1 to this one. With 0, it is unavailable. */
+    private volatile long lastSourceCounter;
+
+    private volatile long lastRecordedCounter;
     private Optional<ServiceException> refusal = Optional.empty();
     private SpoolDirectory directory;
     private List<Long> initialSegmentIds;
@@ -158,13 +166,99 @@ class ProvisionalSpoolTest {
         startService().close();
         recordSegment(100);
         assertThat(directory.listSegments()).hasSizeGreaterThan(initialSegmentIds.size());
-        connectionGeneration++;
+        connectionGeneration = 2;
 
         startService().close();
         isConnectionVerified = true;
         startService(null).close();
 
         assertThat(directory.listSegments()).containsExactlyInAnyOrderElementsOf(initialSegmentIds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 40", "3, 30"})
+    void servesEventsOfUndecidedConnectionOnlyIfSameGenerationIsVerified(
+            long verifiedGeneration, long expectedCounter) {
+        IngestService service = recordUnverifiedEvents();
+        try (service) {
+            assertThatThrownBy(this::fetchLastServedCounter)
+                    .matches(failure -> ServiceException.hasCode(failure, SpoolError.SPOOL_UNAVAILABLE));
+
+            connectionGeneration = verifiedGeneration;
+            isConnectionVerified = true;
+
+            await().atMost(TIMEOUT).ignoreExceptions().until(() -> fetchLastServedCounter() >= expectedCounter);
+            assertThat(fetchLastServedCounter()).isEqualTo(expectedCounter);
+        }
+        assertThat(new Spool(directory).getLastCounter()).isEqualTo(expectedCounter);
+    }
+
+    @Test
+    void deletesEventsOfUndecidedConnectionAfterRestart() {
+        recordUnverifiedEvents().close();
+        connectionGeneration = 3;
+        isConnectionVerified = true;
+
+        try (Rpc restartedRpc = Rpc.start(RpcSettings.forLoopback(0))) {
+            startService(null, restartedRpc).close();
+        }
+
+        assertThat(new Spool(directory).getLastCounter()).isEqualTo(30);
+    }
+
+    /** Records up to counter 30 in the verified generation 1, and up to 40 in the unverified generation 2. */
+    private IngestService recordUnverifiedEvents() {
+        addStream();
+        placeSpool();
+        isConnectionVerified = true;
+        IngestService service = startService(null);
+        recordEventsUpTo(30);
+        await().atMost(TIMEOUT).until(() -> !initialSegmentIds.containsAll(directory.listSegments()));
+        isConnectionVerified = false;
+        connectionGeneration = 2;
+        recordEventsUpTo(40);
+        lastSourceCounter = 0;
+        return service;
+    }
+
+    private void recordEventsUpTo(long counter) {
+        lastSourceCounter = counter;
+        await().atMost(TIMEOUT).until(() -> lastRecordedCounter == counter);
+    }
+
+    private long fetchLastServedCounter() {
+        return rpc.call(rpc.getAddress(), SpoolMethods.GET_STATUS, true, TIMEOUT)
+                .join()
+                .lastCounter();
+    }
+
+    private ChangeCursor openCursor(ResumeToken token) {
+        return new ChangeCursor() {
+            private long deliveredCounter = LongStream.rangeClosed(1, 40)
+                    .filter(counter -> createEvent(counter).token().equals(token))
+                    .findFirst()
+                    .orElseThrow();
+
+            @Override
+            public List<ChangeEvent> fetchBatch(long targetBytes) {
+                // The reader starts a fetch only after it has recorded the previous batch.
+                lastRecordedCounter = deliveredCounter;
+                List<ChangeEvent> events = LongStream.rangeClosed(deliveredCounter + 1, lastSourceCounter)
+                        .<ChangeEvent>mapToObj(ProvisionalSpoolTest::createEvent)
+                        .toList();
+                deliveredCounter += events.size();
+                return events;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    private static ChangeEvent.SentinelChange createEvent(long counter) {
+        return new ChangeEvent.SentinelChange(
+                new ResumeToken(Bytes.fromUtf8("token-" + counter)),
+                new SentinelDocument(1, counter, counter, List.of(), List.of()).toBytes());
     }
 
     private void assertNothingStarted() {
@@ -177,14 +271,23 @@ class ProvisionalSpoolTest {
     }
 
     private IngestService startService(MetadataView unconfirmedMetadata) {
+        return startService(unconfirmedMetadata, rpc);
+    }
+
+    private IngestService startService(MetadataView unconfirmedMetadata, Rpc nodeRpc) {
         Source source = Reflection.newProxy(Source.class, (proxy, method, arguments) -> {
             if (method.getName().equals("getConnectionGeneration")) {
                 return connectionGeneration;
             }
-            throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has no source.");
+            if (lastSourceCounter == 0) {
+                throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has no source.");
+            }
+            return method.getName().equals("openSharedCursor")
+                    ? openCursor((ResumeToken) arguments[3])
+                    : createEvent(lastSourceCounter).document();
         });
         return new IngestService(
-                new ClusterClient(NODE_ID, rpc, metadata, nodeId -> true),
+                new ClusterClient(NODE_ID, nodeRpc, metadata, nodeId -> true),
                 (code, streamId, message) -> {},
                 meters,
                 new TraceLog(),
@@ -221,9 +324,7 @@ class ProvisionalSpoolTest {
                 new Random(firstCounter));
         recorder.recordEvents(
                 LongStream.range(firstCounter, firstCounter + 20)
-                        .<ChangeEvent>mapToObj(counter -> new ChangeEvent.SentinelChange(
-                                new ResumeToken(Bytes.fromUtf8("token-" + counter)),
-                                new SentinelDocument(1, counter, counter, List.of(), List.of()).toBytes()))
+                        .<ChangeEvent>mapToObj(ProvisionalSpoolTest::createEvent)
                         .toList(),
                 0);
         recorder.closeRecorder();

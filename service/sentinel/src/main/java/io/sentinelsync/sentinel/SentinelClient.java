@@ -66,11 +66,6 @@ public interface SentinelClient {
         return true;
     }
 
-    /** Returns whether this node's spool must serve nobody, because its reader may have recorded a copy of the database. */
-    default boolean hasUnverifiedEvents() {
-        return false;
-    }
-
     /** Returns whether this node's relation to its source allows it to be ready for clients. */
     default boolean isReady() {
         return true;

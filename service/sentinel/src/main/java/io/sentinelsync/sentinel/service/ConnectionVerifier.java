@@ -70,8 +70,6 @@ final class ConnectionVerifier {
     /** The connection generation of the last attempt that failed. */
     private volatile long failedGeneration = UNVERIFIED;
 
-    private volatile boolean hasUnverifiedEvents;
-
     @GuardedBy("this")
     private Duration retryDelay = RETRY_BACKOFF.initial();
 
@@ -94,15 +92,6 @@ final class ConnectionVerifier {
 
     boolean isRetryDue() {
         return isUndecided() && System.nanoTime() - retryAtNanos >= 0;
-    }
-
-    void recordUnverifiedEvents() {
-        hasUnverifiedEvents = true;
-    }
-
-    /** Returns whether the reader has used an undecided connection, and no verification has succeeded since. */
-    boolean hasUnverifiedEvents() {
-        return hasUnverifiedEvents && !isVerified();
     }
 
     /** Returns the peers that have shown that this node reaches another database. */
@@ -128,7 +117,6 @@ final class ConnectionVerifier {
             }
             lastFailure = null;
             failedGeneration = UNVERIFIED;
-            hasUnverifiedEvents = false;
             retryDelay = RETRY_BACKOFF.initial();
         } catch (SourceException e) {
             lastFailure = e;

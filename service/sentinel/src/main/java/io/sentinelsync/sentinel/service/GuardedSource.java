@@ -14,12 +14,10 @@ import java.util.function.BooleanSupplier;
 final class GuardedSource {
     private final OwnershipGuard guard;
     private final BooleanSupplier isUsable;
-    private final Runnable onUnverifiedEvents;
 
-    GuardedSource(OwnershipGuard guard, BooleanSupplier isUsable, Runnable onUnverifiedEvents) {
+    GuardedSource(OwnershipGuard guard, BooleanSupplier isUsable) {
         this.guard = guard;
         this.isUsable = isUsable;
-        this.onUnverifiedEvents = onUnverifiedEvents;
     }
 
     Source createProxy(Source source) {
@@ -52,15 +50,8 @@ final class GuardedSource {
             case "close", "getConnectionGeneration", "equals", "hashCode", "toString" -> () -> {};
             // These return no data, and checkSource must be able to report why no marker can be written.
             case "hasAdvanced", "listMembers", "getClockOffset", "checkSource" -> guard::throwIfRefused;
-            case "readSentinel" -> guard::checkReaderAccess;
-            case "openSharedCursor" -> this::checkSharedCursor;
+            case "readSentinel", "openSharedCursor" -> guard::checkReaderAccess;
             default -> defaultCheck;
         };
-    }
-
-    private void checkSharedCursor() {
-        if (!guard.checkReaderAccess()) {
-            onUnverifiedEvents.run();
-        }
     }
 }

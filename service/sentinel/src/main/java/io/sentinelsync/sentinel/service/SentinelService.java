@@ -151,7 +151,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     /** Returns a view of {@code source} that is unreachable, and fails every call, while this node is refused. */
     public Source guardSource(Source source) {
-        return new GuardedSource(guard, this::isSourceUsable, verifier::recordUnverifiedEvents).createProxy(source);
+        return new GuardedSource(guard, this::isSourceUsable).createProxy(source);
     }
 
     public SourceCommands createSourceCommands() {
@@ -237,11 +237,6 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     @Override
     public boolean isConnectionVerified() {
         return !verifier.needsVerification();
-    }
-
-    @Override
-    public boolean hasUnverifiedEvents() {
-        return verifier.hasUnverifiedEvents();
     }
 
     @Override

@@ -72,6 +72,26 @@ final class SentinelUpdater {
     /** Returns true if the source acknowledged a bump with {@code stamps}, or false after one step of a repair. Throws while the guard refuses the source. */
     boolean writeBump(List<Stamp> requested) throws InterruptedException, ExecutionException {
         List<Stamp> stamps = selectAllowedStamps(requested);
+        long generation = store.getConnectionGeneration();
+        long previousCounter = lastAcknowledgedCounter;
+        long previousOffset = offset;
+        long previousReachedCounter = reachedCounter;
+        try {
+            return writeStamps(stamps);
+        } finally {
+            // An unverified connection can lead to a copy, whose counters would make the original count as restored.
+            if (guard.needsVerification() || generation != store.getConnectionGeneration()) {
+                offset = previousOffset;
+                reachedCounter = previousReachedCounter;
+                // A bump with any other stamp is sent only through a verified connection.
+                if (stamps.stream().allMatch(Stamp::isReaderBarrier)) {
+                    lastAcknowledgedCounter = previousCounter;
+                }
+            }
+        }
+    }
+
+    private boolean writeStamps(List<Stamp> stamps) throws InterruptedException, ExecutionException {
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         if (!epoch.installed()) {
             runRepairStep();

@@ -341,7 +341,7 @@ class SentinelServiceTest {
             return copy.getEvents().size() >= 2;
         });
 
-        assertThat(requester.service.hasUnverifiedEvents()).isTrue();
+        assertThat(requester.service.isConnectionVerified()).isFalse();
         assertThat(getWrittenNonces(copy)).isEmpty();
     }
 

@@ -17,6 +17,7 @@ import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelVerdict;
+import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SentinelUpdaterTest {
     private final FakeSentinelStore.Database database = new FakeSentinelStore.Database();
@@ -108,6 +110,44 @@ class SentinelUpdaterTest {
 
         assertThat(writeBump(node).epoch()).isEqualTo(1);
         assertThat(recordedEvents).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresCounterAndOffsetOfUnverifiedConnection(boolean hasFence) throws Exception {
+        var store = new FakeSentinelStore(database);
+        var check = new DatabaseCheck() {
+            @Override
+            public boolean needsVerification() {
+                return store.connectionGeneration == 1;
+            }
+
+            @Override
+            public boolean isConnectionUndecided() {
+                return needsVerification();
+            }
+        };
+        EventLog eventLog = (code, streamId, message) -> recordedEvents.add(code);
+        var guard = new OwnershipGuard(store, metadata, eventLog, new SentinelOwner(1), check);
+        var node = new SentinelUpdater(store, metadata, eventLog, guard, InstantSource.system());
+        var copy = new FakeSentinelStore.Database();
+        copy.restoreSentinel(writeBump(node).toBytes());
+        long boundId = hasFence ? fenceStream(1) : 0;
+        store.database = copy;
+        store.connectionGeneration = 1;
+        for (int count = 0; count < 5; count++) {
+            assertThat(node.writeBump(List.of(new Stamp.Barrier(Stamp.READER_ID, 0))))
+                    .isTrue();
+        }
+        assertThat(copy.getLastEvent().getCheckpointId()).isGreaterThan(boundId);
+
+        store.database = database;
+        store.connectionGeneration = 2;
+        SentinelDocument bump = writeBump(node);
+
+        assertThat(recordedEvents).isEmpty();
+        assertThat(bump.epoch()).isEqualTo(1);
+        assertThat(bump.getCheckpointId()).isGreaterThan(boundId);
     }
 
     @Test
