@@ -9,7 +9,13 @@ and completed checkpoints with 2,527 rows and matching checksums.
 the same in both histories. Storage also trusted a continuation's checksum, so the next MOVE cancelled the checksums of undone rows that the client held.
 
 **Fix.** The continuation has the ID of the bucket's last operation at the page's checkpoint, and the checksum there. Storage answers CLEAR unless its history has both.
+A client now stores the continuation as a resume marker above the floor too, once a page has omitted an operation.
 
-**Tests.** `BucketStoreTest.continuationGetsClearAfterRestore*`.
+**Tests.** `BucketStoreTest.continuationGetsClearAfterRestore*` and `reconnectAboveResumeFloorGetsOmittedRowAfterRestore`.
 
 **Cost.** Up to 13 more bytes in a continuation, and at most one more seek for each page. Storage nodes of 0.4.0 and earlier ignore the new fields.
+Most downloads of several pages from a compacted bucket have three more short lines for each page. Of the real SDKs, only the Node SDK was run with markers.
+
+**Still open.** The marker of a page with CLEAR follows that page. If the connection ends between the two, the page ends above the floor, and a restore comes before
+the next connection, the client lacks that page's omitted rows. Sending the marker first is [unsafe](bug-first-download-of-old-rows.md).
+`reconnectBetweenClearAndItsMarkerGetsOmittedRowAfterRestore` is expected to fail.

@@ -16,6 +16,7 @@ import io.sentinelsync.core.Bytes;
  * @param historyOpId the bucket's last operation at the page's read point, or 0 if it is not known. The pages can have
  *     omitted rows because of any operation up to it
  * @param historyChecksum the bucket's checksum at {@code historyOpId}, which shows whether a restore undid any of them
+ * @param hasOmittedOperations whether a page of this download has replaced an operation with a MOVE or CLEAR
  */
 public record DownloadState(
         long opId,
@@ -23,9 +24,15 @@ public record DownloadState(
         long removesAfterOpId,
         boolean isBelowResumeFloor,
         long historyOpId,
-        int historyChecksum) {
-    public static final DownloadState EMPTY = new DownloadState(0, 0, Long.MAX_VALUE, false, 0, 0);
+        int historyChecksum,
+        boolean hasOmittedOperations) {
+    public static final DownloadState EMPTY = new DownloadState(0, 0, Long.MAX_VALUE, false, 0, 0, false);
     private static final int FORMAT_VERSION = 1;
+
+    /** Returns whether a client must store this state to resume correctly and without a restart. */
+    public boolean needsResumeMarker() {
+        return isBelowResumeFloor || hasOmittedOperations;
+    }
 
     public Bytes encode() {
         return new BinaryWriter(40)
@@ -36,6 +43,7 @@ public record DownloadState(
                 .writeBoolean(isBelowResumeFloor)
                 .writeVarLong(historyOpId)
                 .writeInt(historyChecksum)
+                .writeBoolean(hasOmittedOperations)
                 .toBytes();
     }
 
@@ -47,6 +55,7 @@ public record DownloadState(
                 reader.readVarLong(),
                 reader.hasRemaining() && reader.readBoolean(),
                 reader.hasRemaining() ? reader.readVarLong() : 0,
-                reader.hasRemaining() ? reader.readInt() : 0);
+                reader.hasRemaining() ? reader.readInt() : 0,
+                reader.hasRemaining() && reader.readBoolean());
     }
 }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bucket without rows, whose name is that of a partly downloaded bucket followed by the download's state. The client
  * stores it like any bucket and reports it at its next connect, to any node. Below the resume floor an operation ID
- * alone does not show whether the client holds a row whose REMOVE has expired; the state does.
+ * alone does not show whether the client holds a row whose REMOVE has expired; the state does. The state also
+ * shows whether a restore has undone an operation because of which an earlier page omitted a row.
  *
  * @param bucketName the name under which the client sees the partly downloaded bucket
  */
@@ -30,7 +31,7 @@ record ResumeMarker(String bucketName, DownloadState state) {
             return null;
         }
         DownloadState state = DownloadState.decode(nextRange.continuation());
-        return state.isBelowResumeFloor() ? new ResumeMarker(bucketName, state) : null;
+        return state.needsResumeMarker() ? new ResumeMarker(bucketName, state) : null;
     }
 
     /**

@@ -225,7 +225,7 @@ public final class ModelStream {
                 range.bucket(),
                 page,
                 endOpId,
-                new DownloadState(endOpId, 0, endOpId, isBelowResumeFloor, endOpId, 0).encode(),
+                new DownloadState(endOpId, 0, endOpId, isBelowResumeFloor, endOpId, 0, false).encode(),
                 remaining.size() > maxCount);
     }
 

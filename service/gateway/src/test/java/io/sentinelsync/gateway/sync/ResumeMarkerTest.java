@@ -48,8 +48,8 @@ class ResumeMarkerTest {
 
     @Test
     void ignoresMalformedMarkersAndThoseOfAnotherPosition() {
-        var current = new ResumeMarker("jobs[\"~\"]", new DownloadState(7, 1, 90, true, 95, 3));
-        var ahead = new ResumeMarker(current.bucketName(), new DownloadState(9, 2, 90, true, 95, 3));
+        var current = new ResumeMarker("jobs[\"~\"]", new DownloadState(7, 1, 90, true, 95, 3, false));
+        var ahead = new ResumeMarker(current.bucketName(), new DownloadState(9, 2, 90, true, 95, 3, false));
         var orphaned = new ResumeMarker("notices[]", current.state());
 
         assertThat(ResumeMarker.findReportedMarkers(Map.of(

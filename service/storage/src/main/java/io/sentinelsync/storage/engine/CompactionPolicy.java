@@ -8,7 +8,7 @@ final class CompactionPolicy {
     private CompactionPolicy() {}
 
     static boolean needsMaintenance(BucketHead head, CompactionBounds bounds, EngineLimits limits) {
-        return needsSweep(head, bounds)
+        return needsSweep(head, bounds, limits)
                 || needsExpiry(head, bounds)
                 || hasLongTail(head, limits)
                 || head.getTailThrough(bounds.horizonOpId()).size() >= limits.tailEntryCount() / 2;
@@ -21,8 +21,9 @@ final class CompactionPolicy {
     /**
      * Each unswept operation supersedes at most one other, so their number and size estimate the superseded share. A
      * sweep is due at a fifth of the swept entries, or at half of them in a small bucket, or at half of their bytes.
+     * It is also due once a page cannot examine all unswept entries, because the page would then send superseded rows.
      */
-    static boolean needsSweep(BucketHead head, CompactionBounds bounds) {
+    static boolean needsSweep(BucketHead head, CompactionBounds bounds, EngineLimits limits) {
         if (head.sweptOpId >= bounds.horizonOpId()) {
             return false;
         }
@@ -33,7 +34,7 @@ final class CompactionPolicy {
         EntryTotals unswept = head.unswept.plus(EntryTotals.sumEntries(head.getTailThrough(bounds.horizonOpId())));
         long countThreshold = Math.max(swept.count() / 5, Math.min(SMALL_BUCKET_BATCH, swept.count() / 2));
         return unswept.count() > 0
-                && (unswept.count() >= countThreshold
+                && (unswept.count() >= Math.min(countThreshold, limits.getLookaheadEntryCount())
                         || unswept.bytes() >= swept.bytes() / 2
                         || needsExpiry(head, bounds));
     }

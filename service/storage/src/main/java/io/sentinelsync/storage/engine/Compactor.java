@@ -101,7 +101,7 @@ public final class Compactor {
 
         void compactBucket() {
             // The first transaction can modify the scanned head.
-            boolean needsSweep = CompactionPolicy.needsSweep(scanned.head(), bounds);
+            boolean needsSweep = CompactionPolicy.needsSweep(scanned.head(), bounds, limits);
             boolean expiryRemains = CompactionPolicy.needsExpiry(scanned.head(), bounds);
             boolean sweepRemains = runTransaction(transaction -> {
                 boolean sweepsAtOnce =

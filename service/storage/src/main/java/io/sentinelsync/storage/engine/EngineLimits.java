@@ -18,4 +18,9 @@ public record EngineLimits(
         int packBytes,
         long extentBytes) {
     public static final EngineLimits DEFAULT = new EngineLimits(128, 512, 2048, 200_000, 8 << 10, 8 << 20);
+
+    /** Returns how many unswept entries after a page are searched for operations that supersede the page's rows. */
+    int getLookaheadEntryCount() {
+        return 16 * pageEntryCount;
+    }
 }

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Builds one page of one bucket, in memory and time that do not depend on the size of the bucket. */
 final class PageReader {
@@ -52,7 +54,7 @@ final class PageReader {
         collectSweptRemoves(removesAfterOpId);
         // A client that reconnects still receives each recent write, as it would have on the connection that it lost.
         boolean isBulkDownload = start.opId() == 0 || range.continuation().length() > 0;
-        skipSupersededEntries(isBulkDownload ? view.throughOpId() : bounds.horizonOpId(), start.opId() == 0);
+        skipSupersededEntries(isBulkDownload ? lastOpId : Math.min(lastOpId, bounds.horizonOpId()), start.opId() == 0);
 
         List<Operation> operations = readOperations(maxBytes, payloads);
         int omittedChecksum = end.checksum()
@@ -69,7 +71,8 @@ final class PageReader {
                 Math.max(end.opId(), removesAfterOpId),
                 end.opId() < Math.max(head.floorOpId, getFloorOpId()),
                 lastOpId,
-                last.checksum());
+                last.checksum(),
+                state.hasOmittedOperations() || omittedChecksum != 0);
         return new BucketPage(range.bucket(), operations, end.opId(), next.encode(), end.opId() < lastOpId);
     }
 
@@ -106,7 +109,7 @@ final class PageReader {
             return Optional.empty();
         }
         return Optional.of(
-                new DownloadState(afterOpId, view.findPosition(afterOpId).checksum(), afterOpId, false, 0, 0));
+                new DownloadState(afterOpId, view.findPosition(afterOpId).checksum(), afterOpId, false, 0, 0, false));
     }
 
     /** The floor applies as soon as it is raised, although the bucket's chunks are deleted later. */
@@ -159,8 +162,28 @@ final class PageReader {
                 superseders.addEntry(entry);
             }
         }
+        addLaterSuperseders(superseders, throughOpId);
         entries.removeIf(entry ->
                 superseders.isSuperseded(entry) || (clientIsEmpty && entry.isRemove() && entry.opId() <= throughOpId));
+    }
+
+    /** {@link CompactionPolicy} sweeps a bucket that has more unswept entries below the horizon than this examines. */
+    private void addLaterSuperseders(Superseders superseders, long throughOpId) {
+        long afterOpId = Math.max(end.opId(), head.sweptOpId);
+        if (afterOpId >= throughOpId) {
+            return;
+        }
+        Set<RowHash> rowHashes = entries.stream().map(IndexEntry::rowHash).collect(Collectors.toSet());
+        int[] remainingCount = {limits.getLookaheadEntryCount()};
+        view.visitEntries(afterOpId, entry -> {
+            if (entry.opId() > throughOpId) {
+                return false;
+            }
+            if (rowHashes.contains(entry.rowHash())) {
+                superseders.addEntry(entry);
+            }
+            return --remainingCount[0] > 0;
+        });
     }
 
     /** Ends the page at {@code maxBytes} of plain rows, because that is what the gateway holds and sends. */

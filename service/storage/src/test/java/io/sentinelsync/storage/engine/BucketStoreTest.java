@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketStoreTest {
     private static final String BUCKET = "jobs[\"u1\"]";
@@ -216,6 +217,88 @@ class BucketStoreTest {
         publishRows(1);
 
         assertThat(syncClient(client)).containsOnlyOnce(Operation.Kind.CLEAR);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reconnectAboveResumeFloorGetsOmittedRowAfterRestore(boolean isSwept, @TempDir Path backupDirectory) {
+        publishRows(5000);
+        model.removeRow(BUCKET, 0);
+        long lostCheckpointId = publishCheckpoint();
+        compactStore(isSwept ? lostCheckpointId : 0, 0);
+        var client = new ModelClient(BUCKET);
+        // Only the first page omits a row.
+        client.applyPage(readPage(client.getRange(), lostCheckpointId), lostCheckpointId);
+        client.applyPage(readPage(client.getRange(), lostCheckpointId), lostCheckpointId);
+        if (!DownloadState.decode(client.getRange().continuation()).needsResumeMarker()) {
+            client.reconnect();
+        }
+
+        restoreRows(5000, backupDirectory);
+
+        assertThat(syncClient(client)).containsOnlyOnce(Operation.Kind.CLEAR);
+    }
+
+    @Test
+    void newClientSkipsVersionsThatALaterPageSupersedes() {
+        compactStore(publishRows(3000), 0);
+        model.removeRow(BUCKET, 0);
+        model.putRow(BUCKET, 1, 10);
+        compactStore(publishCheckpoint(), 0);
+
+        assertThat(syncClient(new ModelClient(BUCKET)))
+                .filteredOn(Operation.Kind.PUT::equals)
+                .hasSize(2999);
+    }
+
+    @Test
+    void sweepsBucketWhoseUnsweptEntriesExceedThePageLookahead() {
+        assertRemovedRowsAreOmitted(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A REMOVE beyond the lookahead hides its PUT only after a sweep",
+            withExceptions = AssertionError.class)
+    void newClientSkipsVersionsThatAreSupersededBeyondThePageLookahead() {
+        assertRemovedRowsAreOmitted(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The resume marker of a page with CLEAR follows that page",
+            withExceptions = AssertionError.class)
+    void reconnectBetweenClearAndItsMarkerGetsOmittedRowAfterRestore(@TempDir Path backupDirectory) {
+        long backupCheckpointId = publishRows(5000);
+        var client = new ModelClient(BUCKET);
+        client.applyPage(readPage(client.getRange(), backupCheckpointId, 1), backupCheckpointId);
+        client.reconnect();
+        model.removeRow(BUCKET, 0);
+        long lostCheckpointId = publishCheckpoint();
+        compactStore(lostCheckpointId, client.getRange().afterOpId() + 1);
+        client.applyPage(readPage(client.getRange(), lostCheckpointId), lostCheckpointId);
+        client.reconnect();
+
+        restoreRows(5000, backupDirectory);
+
+        assertThat(syncClient(client)).contains(Operation.Kind.CLEAR);
+    }
+
+    private void assertRemovedRowsAreOmitted(boolean advancesHorizon) {
+        var limits = new EngineLimits(6, 3, 8, 1000, 100, 2000);
+        store.close();
+        store = BucketStore.open(resources, directory.resolve("small-pages"), limits);
+        store.initializePartitions(getAllPartitions());
+        int lookaheadCount = limits.getLookaheadEntryCount();
+        int rowCount = 10 * lookaheadCount;
+        compactStore(publishRows(rowCount), 0);
+        IntStream.rangeClosed(0, lookaheadCount).forEach(rowId -> model.removeRow(BUCKET, rowId));
+        long checkpointId = publishCheckpoint();
+        compactStore(advancesHorizon ? checkpointId : bounds.horizonOpId(), 0);
+
+        assertThat(syncClient(new ModelClient(BUCKET)))
+                .filteredOn(Operation.Kind.PUT::equals)
+                .hasSize(rowCount - lookaheadCount - 1);
     }
 
     @Test
