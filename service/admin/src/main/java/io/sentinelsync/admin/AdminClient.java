@@ -173,7 +173,8 @@ public class AdminClient {
     }
 
     public List<ClusterEvent> listEvents() {
-        return List.of(sendRequest("GET", formatPath("events"), null, ClusterEvent[].class));
+        return List.of(sendRequest(
+                findRunningUrl(), "GET", formatPath("events"), null, REQUEST_TIMEOUT, ClusterEvent[].class));
     }
 
     /** Returns a {@code StatusCollector.UserStatus}. */
@@ -313,7 +314,7 @@ public class AdminClient {
         return RESPONSE_MAPPER.convertValue(result, type);
     }
 
-    /** Falls back to a node that is still waiting for a quorum, which answers status and export requests. */
+    /** Falls back to a node that is still waiting for a quorum, which answers status, event and export requests. */
     private URI findRunningUrl() {
         var startingUrl = new AtomicReference<@Nullable URI>();
         try {

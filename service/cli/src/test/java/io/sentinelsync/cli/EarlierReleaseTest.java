@@ -76,6 +76,17 @@ class EarlierReleaseTest {
     }
 
     @Test
+    void statusSucceedsOnNodeWhoseStartupProbeFails() throws IOException {
+        JsonNode responses = Json.MAPPER.readTree(readResource("level-3.json"));
+        responses.withObjectProperty("GET /probes/startup").put("error", "NODE_STARTING");
+        startServer(responses.toString());
+
+        runCommand(new StatusCommand());
+
+        assertThat(requests).containsKeys("GET /admin/status", "GET /admin/events");
+    }
+
+    @Test
     void deploymentFailsIfItsMigrationIsAborted() throws IOException {
         String responses = readResource("level-3.json");
         assertThat(responses).contains("\"retiresUnused\": false");
