@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All users are routed to the new stream, and the old one is kept for a rollback. */
 class UnroutedStreamTest {
@@ -145,6 +146,45 @@ class UnroutedStreamTest {
         publishOn(newStream);
 
         assertThat(ana.client.getCheckpointId()).isGreaterThan(lostId);
+    }
+
+    /** On DocumentDB, a checkpoint can lack confirmed rows until the catalog check that precedes the commit of a request. */
+    @Test
+    @ExpectedToFail(
+            value = "Admission requires only a checkpoint ID; see journal/bug-reconnect-skips-catalog-check.md",
+            withExceptions = AssertionError.class)
+    void withholdsOtherStreamFromReconnectingClientUntilItCommitsRequest() {
+        assertRollbackAwaitsCommittedRequest(true);
+    }
+
+    @Test
+    void withholdsOtherStreamFromConnectedClientUntilItCommitsRequest() {
+        assertRollbackAwaitsCommittedRequest(false);
+    }
+
+    private void assertRollbackAwaitsCommittedRequest(boolean isReconnecting) {
+        SimulatedClient ana = simulation.connectClient("ana");
+        publishOn(newStream);
+        confirmEdit(ana, newStream);
+        cluster.routeToCandidate(newStream, 0);
+        simulation.deliverMessages();
+        if (isReconnecting) {
+            ana.connectTo(simulation.actors.get(1));
+            simulation.deliverMessages();
+        }
+        // The old stream lifts its fence, and publishes at the next bump.
+        publishOn(oldStream);
+        cluster.bumpSentinel();
+
+        oldStream.consumeEventsBeforeRequests(() -> {
+            simulation.deliverMessages();
+            assertThat(ana.client.getStreamId())
+                    .as("streamId before the old stream commits a request")
+                    .isEqualTo(newStream.getId());
+        });
+
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
     }
 
     /** A stream stalls by itself, because the tests pass it no events. */
