@@ -51,6 +51,12 @@ public interface RaftHost extends AutoCloseable {
      */
     CompletableFuture<Boolean> hasLostMajority(long groupId, List<Member> remainingMembers);
 
+    /**
+     * Asks {@code member} whether its log of a group is open and has caught up since it was last empty. Completes with false
+     * if the member does not answer within 10 s. This node need not be a member. Never fails.
+     */
+    CompletableFuture<Boolean> hasIntactLog(long groupId, Member member);
+
     /** Returns the groups that have files on this node, open or not. */
     Set<Long> listStoredGroups();
 

@@ -15,6 +15,7 @@ import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ final class RatisHost implements RaftHost {
     }
 
     private static final long TICK_MILLIS = 50;
+    private static final Duration LOG_PROBE_TIMEOUT = Duration.ofSeconds(10);
 
     /** A log uses one or two threads, and about ten during an election or a snapshot transfer. */
     private static final int MAX_THREAD_COUNT = 512;
@@ -174,6 +176,15 @@ final class RatisHost implements RaftHost {
     @Override
     public CompletableFuture<Boolean> hasLostMajority(long groupId, List<Member> remainingMembers) {
         return MajorityLossCheck.probeMembers(context, groupId, remainingMembers);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasIntactLog(long groupId, Member member) {
+        var request = new RaftProtocol.ProbeRequest(groupId, context.self(), false);
+        return context.rpc()
+                .call(member.address(), RaftProtocol.PROBE, request, LOG_PROBE_TIMEOUT)
+                .thenApply(reply -> reply.report() != null && reply.report().intact())
+                .exceptionally(failure -> false);
     }
 
     @Override

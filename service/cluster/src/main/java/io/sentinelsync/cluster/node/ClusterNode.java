@@ -25,6 +25,7 @@ import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.rpc.Rpc;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -178,8 +179,29 @@ public final class ClusterNode implements AutoCloseable {
             if (!ServiceException.hasCode(e, ClusterError.NODE_REMOVAL_REFUSED)) {
                 throw e;
             }
-            writeRegistration(liveness.probeReplicators());
+            writeRegistration(probeStreamVoters());
         }
+    }
+
+    /**
+     * Returns the running replicators that have the log of each stream which they share with this node. A member with an
+     * empty disk answers heartbeats, but can need this node's log before it votes (I9).
+     */
+    private Set<NodeId> probeStreamVoters() {
+        Set<NodeId> voterIds = new HashSet<>(liveness.probeReplicators());
+        for (StreamPlacement stream : metadata.getView().list(StreamPlacement.TABLE)) {
+            if (!stream.hasMember(settings.nodeId()) || stream.logLost()) {
+                continue;
+            }
+            for (Member member : stream.members()) {
+                if (voterIds.contains(member.id())
+                        && !raftHost.hasIntactLog(stream.streamId().value(), member)
+                                .join()) {
+                    voterIds.remove(member.id());
+                }
+            }
+        }
+        return voterIds;
     }
 
     private void writeRegistration(Set<NodeId> reachableNodeIds) {

@@ -60,7 +60,7 @@ public final class Membership {
     /**
      * Adds or refreshes the record of a starting node. The cluster's first registration also records the founders.
      *
-     * @param reachableNodeIds the nodes that are known to run; read only if the node drops the replicator role
+     * @param reachableNodeIds the nodes that are known to run with intact logs; read only if the node drops the replicator role
      */
     static void registerNode(
             ClusterSettings settings,

@@ -16,10 +16,12 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.LogStateMachine;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.ReplicatedLog;
 import java.io.IOException;
@@ -41,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class ClusterNodeTest {
     private static final MetadataKey<Integer> COUNTER = new MetadataKey<>("counter", Integer.class);
+    private static final StreamId STREAM_ID = new StreamId(1L << 44);
 
     @TempDir
     Path directory;
@@ -238,22 +241,7 @@ class ClusterNodeTest {
     @Test
     void refusesStartWithoutReplicatorRoleWhileAnotherMemberIsStopped() {
         try (var cluster = TestCluster.start(directory, 3)) {
-            var streamId = new StreamId(1L << 44);
-            cluster.getNode(0)
-                    .getClient()
-                    .metadata()
-                    .update((metadataView, changes) -> {
-                        List<Member> members = metadataView.list(NodeRecord.TABLE).stream()
-                                .map(NodeRecord::toMember)
-                                .toList();
-                        changes.put(
-                                StreamRecord.TABLE.getKey(streamId),
-                                new StreamRecord(streamId, "default", 1, "", false));
-                        changes.put(
-                                StreamPlacement.TABLE.getKey(streamId),
-                                StreamPlacement.createFounding(streamId, members));
-                    })
-                    .join();
+            List<Member> members = placeStream(cluster);
             cluster.stopNodes(2);
             incrementCounter(cluster.getNode(0)).join();
             cluster.stopNodes(1);
@@ -263,11 +251,87 @@ class ClusterNodeTest {
                     .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
 
             cluster.startNodes(2);
+            List<ReplicatedLog> logs =
+                    List.of(openStreamLog(cluster.getNode(0), members), openStreamLog(cluster.getNode(2), members));
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> logs.stream().allMatch(ReplicatedLog::isCaughtUp)
+                            && logs.stream().anyMatch(ReplicatedLog::isLeader));
             cluster.startNodes(1);
             assertThat(cluster.getNode(1).getClient().metadata().getView().list(NodeRecord.TABLE))
                     .map(node -> node.hasRole(Role.REPLICATOR))
                     .containsExactly(true, false, true);
         }
+    }
+
+    @Test
+    void refusesStartWithoutReplicatorRoleWhileAnotherMemberLacksItsLog() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            List<Member> members = placeStream(cluster);
+            List<ReplicatedLog> logs = cluster.listNodes().stream()
+                    .map(node -> openStreamLog(node, members))
+                    .toList();
+            await().atMost(TestCluster.TIMEOUT).until(() -> logs.stream().allMatch(ReplicatedLog::isCaughtUp));
+            cluster.stopNodes(1);
+            incrementCounter(cluster.getNode(0)).join();
+            cluster.setRoles(1, Set.of(Role.STORAGE));
+
+            cluster.getNode(2).getRaftHost().deleteLog(STREAM_ID.value());
+            assertThatThrownBy(() -> cluster.startNodes(1))
+                    .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
+
+            cluster.getNode(2).getRaftHost().openLog(STREAM_ID.value(), members, false, new EmptyStateMachine());
+            assertThatThrownBy(() -> cluster.startNodes(1))
+                    .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
+        }
+    }
+
+    /** Records a stream with all nodes as members, and returns them. */
+    private static List<Member> placeStream(TestCluster cluster) {
+        Metadata metadata = cluster.getNode(0).getClient().metadata();
+        List<Member> members = metadata.getView().list(NodeRecord.TABLE).stream()
+                .map(NodeRecord::toMember)
+                .toList();
+        metadata.update((metadataView, changes) -> {
+                    changes.put(
+                            StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false));
+                    changes.put(
+                            StreamPlacement.TABLE.getKey(STREAM_ID),
+                            StreamPlacement.createFounding(STREAM_ID, members));
+                })
+                .join();
+        return members;
+    }
+
+    private static ReplicatedLog openStreamLog(ClusterNode node, List<Member> members) {
+        return node.getRaftHost().openLog(STREAM_ID.value(), members, true, new EmptyStateMachine());
+    }
+
+    private static final class EmptyStateMachine implements LogStateMachine {
+        @Override
+        public long getDurableIndex() {
+            return 0;
+        }
+
+        @Override
+        public Bytes apply(long index, Bytes entry) {
+            return entry;
+        }
+
+        @Override
+        public long flush() {
+            return 0;
+        }
+
+        @Override
+        public long writeRaftSnapshot(Path directory) {
+            return 0;
+        }
+
+        @Override
+        public void installRaftSnapshot(Path directory) {}
+
+        @Override
+        public void reset() {}
     }
 
     /** Leaves the counter at 2. */
