@@ -1,0 +1,73 @@
+package io.sentinelsync.storage.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sentinelsync.core.BackgroundBudget;
+import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.DiskBudget;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.storage.ModelStream;
+import io.sentinelsync.storage.StorageSettings;
+import io.sentinelsync.storage.engine.BucketStore;
+import io.sentinelsync.storage.engine.EngineLimits;
+import io.sentinelsync.storage.engine.PartitionSets;
+import io.sentinelsync.stream.FeedEntry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class StoreMaintenanceTest {
+    private static final int ROW_BYTES = 1 << 20;
+    private static final int ROW_COUNT = 4;
+    private static final long FREE_BYTES = 3 << 20;
+
+    @Test
+    @ExpectedToFail(
+            value = "The disk budget omits unflushed rows; see journal/bug-flush-fills-disk.md",
+            withExceptions = AssertionError.class)
+    void flushesOrStopsLogBeforeUnflushedRowsExceedFreeSpace(@TempDir Path directory) {
+        var diskBudget = new DiskBudget();
+        diskBudget.recordSpace(2 * FREE_BYTES, FREE_BYTES);
+        var model = new ModelStream(1);
+        Duration interval = Duration.ofDays(10_000);
+        try (var resources = new RocksResources(64 << 20);
+                BucketStore store = BucketStore.open(resources, directory, EngineLimits.DEFAULT);
+                var environment = new ReplicaEnvironment(
+                        null,
+                        null,
+                        new SimpleMeterRegistry(),
+                        diskBudget,
+                        new BackgroundBudget(1, System.nanoTime()),
+                        failure -> {},
+                        null,
+                        resources,
+                        new StorageSettings(directory, 1, interval, interval, interval, 1, interval))) {
+            store.initializePartitions(PartitionSets.toBitSet(Set.of(Buckets.getPartition("manuals"))));
+            long initialFlushedIndex = store.getFlushedIndex();
+            var maintenance = new StoreMaintenance(environment, store, failure -> {});
+
+            for (int rowIndex = 0; rowIndex < ROW_COUNT; rowIndex++) {
+                model.putRow("manuals", rowIndex, ROW_BYTES);
+                FeedEntry entry = model.commitEntry(true);
+                store.applyEntry(entry);
+                maintenance.recordAppliedEntry(entry);
+                maintenance.startDueTasks(0);
+            }
+            for (ExecutorService executor : List.of(environment.backgroundExecutor, environment.compactionExecutor)) {
+                executor.shutdown();
+                Uninterruptibles.awaitTerminationUninterruptibly(executor);
+            }
+
+            assertThat(store.getFlushedIndex() > initialFlushedIndex || !diskBudget.admitsWrites())
+                    .as("the store has flushed, or the budget refuses log writes")
+                    .isTrue();
+        }
+    }
+}
