@@ -42,7 +42,7 @@ final class DeploymentMethods {
         if (existing.isPresent()) {
             String reason =
                     "Version %d has these rules.".formatted(existing.get().version());
-            TokenPolicy policy = selectPolicy(state, existing, request);
+            TokenPolicy policy = selectPolicy(state, existing, request, rules);
             if (!policy.equals(state.tokenPolicy())) {
                 reason += " The deployment sets %s.".formatted(policy.formatSettings());
             }
@@ -83,7 +83,8 @@ final class DeploymentMethods {
      * its value. Throws if that value depends on whether a change that the deployment replaces counts, because either
      * choice can open the rules to tokens that they are not meant for.
      */
-    static TokenPolicy selectPolicy(RuleSetState state, Optional<StreamRecord> existing, DeployRequest request) {
+    TokenPolicy selectPolicy(
+            RuleSetState state, Optional<StreamRecord> existing, DeployRequest request, SyncRules rules) {
         StreamRecord base = existing.orElseGet(state::getLatestVersion);
         List<TokenPolicy> policies = new ArrayList<>(List.of(state.getDeployedPolicy(base)));
         if (!state.isPolicyTiedToRules()) {
@@ -97,9 +98,10 @@ final class DeploymentMethods {
         }
         Candidate candidate = state.candidate();
         if (existing.isEmpty() && candidate != null) {
-            if (mayDiscardCandidate(state)) {
+            if (mayDiscardCandidate(state) || hasRules(state.active(), rules)) {
                 policies.add(state.getDeployedPolicy(state.active()));
-            } else if (candidate.migration().queued() != null) {
+            }
+            if (!mayDiscardCandidate(state) && candidate.migration().queued() != null) {
                 policies.add(state.getDeployedPolicy(candidate.stream()));
             }
         }
@@ -123,10 +125,14 @@ final class DeploymentMethods {
                         ? Stream.of(state.getLatestVersion(), state.active())
                         : Stream.of(state.getLatestVersion()))
                 .filter(stream -> candidate == null || !candidate.isRolledBack() || !stream.equals(candidate.stream()))
-                .filter(stream -> RulesCompiler.compileDeployedRules(stream.rulesText(), state.getName(), database)
-                        .getFingerprint()
-                        .equals(rules.getFingerprint()))
+                .filter(stream -> hasRules(stream, rules))
                 .findFirst();
+    }
+
+    private boolean hasRules(StreamRecord stream, SyncRules rules) {
+        return RulesCompiler.compileDeployedRules(stream.rulesText(), stream.ruleSet(), database)
+                .getFingerprint()
+                .equals(rules.getFingerprint());
     }
 
     private static boolean mayDiscardCandidate(RuleSetState state) {

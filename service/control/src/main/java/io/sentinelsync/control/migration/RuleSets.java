@@ -149,7 +149,7 @@ public final class RuleSets {
                         initial.get(), decision.rules(), decision.plan().holdReason(), listWarnings(rules), isRollback);
             }
         }
-        return deployStream(name, request, connectionCount, initial, existing, listWarnings(rules));
+        return deployStream(name, request, connectionCount, initial, existing, rules);
     }
 
     private SyncRules compileRequest(String name, DeployRequest request) {
@@ -212,7 +212,8 @@ public final class RuleSets {
             long connectionCount,
             Optional<RuleSetState> initial,
             Optional<StreamRecord> existing,
-            List<String> warnings) {
+            SyncRules rules) {
+        List<String> warnings = listWarnings(rules);
         String text = requireNonNullElse(request.rules(), "");
         StreamRecord stream = existing.orElseGet(() -> new StreamRecord(
                 StreamId.generate(new SecureRandom()),
@@ -226,7 +227,7 @@ public final class RuleSets {
                 Migration.Pace.createDefault(connectionCount, request.migrationSeconds())
                         .withOverrides(null, request.retireAfterSeconds()),
                 request.acceptRowLoss());
-        TokenPolicy policy = initial.map(state -> DeploymentMethods.selectPolicy(state, existing, request))
+        TokenPolicy policy = initial.map(state -> methods.selectPolicy(state, existing, request, rules))
                 .orElseGet(() -> request.overridePolicy(TokenPolicy.ofAudience(name)));
         List<RequestContext> users = initial.filter(
                         state -> !state.tokenPolicy().equals(policy))

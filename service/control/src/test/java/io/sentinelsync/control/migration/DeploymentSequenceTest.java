@@ -52,6 +52,20 @@ class DeploymentSequenceTest {
         events.clear();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 20})
+    void doesNotOpenPreviousRulesToAudienceOfMigrationInProgress(int elapsedSeconds) {
+        deployRules("restricted", "north", "contractors");
+        runSeconds(elapsedSeconds);
+
+        assertThatThrownBy(() -> deployRules("good")).hasMessageContaining("must name its values");
+
+        deployRules("good", "north");
+        runSeconds(200);
+        assertThat(getState().active().version()).isEqualTo(3);
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
     @Test
     void queuesDeploymentUntilRollbackWindowEnds() {
         deployRules("second");
