@@ -13,4 +13,8 @@ reconnects within the same lag looks like any other client, and is not protected
 **Tests.** `AdmissionTest.confirmsNoEdit*`, `sendsFirstWriteCheckpointEvenIfNoBucketChanges`. The tester's reproduction on real processes was run once
 after the fix, and passed.
 
+**Still open.** `AdmissionTest.confirmsNoEditOfMovedClientThatReconnectsAfterItsFirstRows` is expected to fail. Withholding the write checkpoint from every connection
+was tried. A client that already has its answer then applies nothing during an outage, and `sendsAnsweredWriteCheckpointAfterReconnectWhileStreamPublishesNothing`
+fails. The client would have to store the difference, for example as a bucket without rows in its completed checkpoints. That was not built.
+
 **Cost.** One further, paced checkpoint for each such connection, and up to ten sentinel requests a second for each gateway and rule set.

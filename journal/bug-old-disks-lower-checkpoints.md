@@ -15,4 +15,4 @@
 - **Cost.** After a restart of all nodes, clients cannot connect while the source is down, and the first checkpoint takes about half a second longer. IDs then exceed 2^53.
   The reserve of counters for an outage of the metadata starts at 109 s again.
 - **What remains.** A stream on old disks that re-snapshots, or is paused, held, refused or out of disk space, still serves its old checkpoint if the sentinel is within the
-  metadata's range. Its state then equals that after a power loss during a pause or a lag, when P5 requires that checkpoint. `OldDisksIT` is expected to fail. Status does not show a client whose position is above the head.
+  metadata's range. Its state then equals that after a power loss during a pause or a lag, when P5 requires that checkpoint. `OldDisksIT` is expected to fail.

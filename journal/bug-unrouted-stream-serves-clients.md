@@ -12,4 +12,7 @@ for a connected client that awaited its cutover.
 **Tests.** `MigrationTest.withholds*Resnapshots`, `sendsNoRowOfRolledBackStreamWhileTheCutoverIsPending`. The tester's reproduction on real processes
 was run once after the fix, and passed.
 
+**Still open.** A client of a deleted stream waits until its new stream passes the lower bound. It can have completed any checkpoint up to that bound, and
+an interrupted or empty bucket's position does not show which. `AdmissionTest.sendsLastCheckpointToClientOfDeletedStreamWhileStreamPublishesNothing` is expected to fail.
+
 **Cost.** While two versions exist, a connecting client can wait for a whole re-snapshot. A moving client pauses for one sentinel round trip.

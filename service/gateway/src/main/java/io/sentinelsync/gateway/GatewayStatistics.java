@@ -24,15 +24,21 @@ public record GatewayStatistics(
         long sentBytes,
         @Nullable Refusals refusals,
         Map<String, String> failureSamples,
-        List<JwksFailure> jwksFailures) {
+        List<JwksFailure> jwksFailures,
+        List<ClientsAhead> clientsAhead) {
     public GatewayStatistics {
         // A node of feature level 1 sends neither field.
         failureSamples = Objects.requireNonNullElse(failureSamples, Map.of());
         jwksFailures = Objects.requireNonNullElse(jwksFailures, List.of());
+        // A node below feature level 5 does not send this field.
+        clientsAhead = Objects.requireNonNullElse(clientsAhead, List.of());
     }
 
     /** A JWKS URL whose last fetch failed. {@code hasValidKeys} is true while the keys of an earlier fetch are in use. */
     public record JwksFailure(String host, String cause, boolean hasValidKeys) {}
+
+    /** The connections of {@code ruleSet} that reported an operation above their stream's head, and one of them. */
+    public record ClientsAhead(String ruleSet, int connectionCount, String exampleUserId, long exampleOpId) {}
 
     /** The users whose buckets could not be resolved in the last minute, and one of them with the cause. */
     public record Refusals(long userCount, String exampleUserId, String exampleCause) {}

@@ -3,6 +3,7 @@ package io.sentinelsync.integration;
 import static io.sentinelsync.integration.CommandResult.runCommand;
 import static io.sentinelsync.integration.CommandResult.runFailingCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.MongoClient;
@@ -176,6 +177,19 @@ class MistypedCommandIT {
                             .replace("content", "content || content || content AS content")));
             syncClient.waitForValues(TITLE, "REPLACE PUMP SEAL");
         }
+    }
+
+    @Test
+    void holdsRulesWithMisspelledClaimAfterLastClientHasDisconnected() throws IOException {
+        deployAndConnect("offline").close();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.getAdmin().getStatus().path("nodes").findValues("connectionCount").stream()
+                        .allMatch(count -> count.asInt() == 0));
+        String deploy = formatDeploy("offline", RULES.replace("'technician'", "'technican'"));
+
+        assertThat(runFailingOnCluster(deploy)).contains("DEPLOYMENT_HELD", "Of 1 sampled users");
+        assertThat(runFailingOnCluster(deploy + " --migrate-over 1s"))
+                .contains("DEPLOYMENT_HELD", "Of 1 sampled users");
     }
 
     @Test

@@ -161,7 +161,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         List<String> holdReasons = acceptsRowLoss
                 ? List.of()
                 : preview.listHoldReasons(
-                        new UserSampler(cluster).sampleUsers(active.ruleSet()),
+                        new UserSampler(cluster).sampleConnectedOrRecentUsers(active.ruleSet()),
                         new StoredBucketContents(storage, () -> ReadPoint.atCheckpoint(active.id(), head)),
                         () -> replicator.estimateRowCounts(active.id()).join());
         if (!isDryRun && holdReasons.isEmpty()) {

@@ -55,7 +55,7 @@ public final class StreamComparison {
             return reasons;
         }
         List<String> userReasons = UserLosses.describeLosses(
-                new UserSampler(cluster).sampleUsers(active.ruleSet()),
+                new UserSampler(cluster).sampleConnectedOrRecentUsers(active.ruleSet()),
                 new UserLosses.Version(activeRules, openContents(active)),
                 new UserLosses.Version(candidateRules, openContents(candidate)));
         return Stream.concat(reasons.stream(), userReasons.stream()).toList();

@@ -17,6 +17,7 @@ import io.sentinelsync.rules.ResolvedBucket;
 import io.sentinelsync.rules.RulesError;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.plan.Plan;
+import io.sentinelsync.rules.plan.RowQuery;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -116,7 +117,7 @@ final class UserLosses {
      * Returns a sentence for each table of which most users of a group lose more than half of their rows, and one if a
      * user could no longer sync. It compares the rows that were read under {@code serving} with an upper bound under
      * {@code candidate}, so a bucket that was read only in part is not mistaken for a loss. A table that can be in the unread
-     * part under {@code serving} counts as lost if the user has no row of it under {@code candidate}.
+     * part under {@code serving} counts as lost if the user has no row of it under {@code candidate} and its queries have changed.
      */
     static List<String> describeLosses(List<RequestContext> users, Version serving, Version candidate) {
         Multiset<UserGroup> members = HashMultiset.create();
@@ -146,6 +147,11 @@ final class UserLosses {
                 // A table that the new rules omit was removed on purpose, or RowLosses reports it.
                 .filter(group -> candidate.rules().namesTable(new OutputTable(group.table(), false))
                         && 2 * losers.count(group) > members.count(group))
+                .filter(group -> !group.isUnread()
+                        || !hasSameQueries(
+                                group.table(),
+                                serving.rules().getPlan(),
+                                candidate.rules().getPlan()))
                 .sorted(Comparator.<UserGroup>comparingInt(losers::count).thenComparing(UserGroup::bucketPrefix))
                 .forEach(group -> lossesByTable.put(
                         group.table(),
@@ -163,6 +169,36 @@ final class UserLosses {
                     .formatted(userCount, failures.size(), failures.get(0)));
         }
         return reasons;
+    }
+
+    /** Returns whether {@code candidate} keeps every query and lookup through which {@code serving} can grant rows of {@code table}. */
+    private static boolean hasSameQueries(String table, Plan serving, Plan candidate) {
+        return describeQueries(table, candidate).containsAll(describeQueries(table, serving));
+    }
+
+    /** Uses the text forms of {@link Plan#computeFingerprint}. It omits a table's columns and bucket prefix, which select no row. */
+    private static Set<String> describeQueries(String table, Plan plan) {
+        Set<String> queries = new HashSet<>();
+        for (Plan.BucketSource source : plan.sources()) {
+            RowQuery query = source.query();
+            if (query.projection() == null) {
+                queries.add(source.prefix() + query);
+            } else if (query.getTablePattern().matchesCollection(table)) {
+                for (Plan.Definition definition : plan.definitions()) {
+                    definition.grants().stream()
+                            .filter(grant -> grant.prefix().equals(source.prefix()))
+                            .forEach(grant -> queries.add(List.of(
+                                            definition.name(),
+                                            definition.isDefault(),
+                                            grant.resolver(),
+                                            query.collections(),
+                                            query.selection(),
+                                            plan.transcoder())
+                                    .toString()));
+                }
+            }
+        }
+        return queries;
     }
 
     /** Returns, for each grant of {@code plan}, rules that resolve only that grant. Several grants can share their buckets. */

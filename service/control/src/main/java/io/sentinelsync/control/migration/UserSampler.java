@@ -33,6 +33,10 @@ public final class UserSampler {
     private static final RpcMethod<String, Sample> SAMPLE_USERS = new RpcMethod<>(
             "migration.sampleUsers", TrafficClass.BULK, Codec.ofJson(String.class), Codec.ofJson(Sample.class));
 
+    /** Nodes of feature level 5 serve it. */
+    private static final RpcMethod<String, Sample> SAMPLE_RECENT_USERS = new RpcMethod<>(
+            "migration.sampleRecentUsers", TrafficClass.BULK, Codec.ofJson(String.class), Codec.ofJson(Sample.class));
+
     private final ClusterClient cluster;
 
     public UserSampler(ClusterClient cluster) {
@@ -47,17 +51,33 @@ public final class UserSampler {
                         ruleSet -> gateway == null
                                 ? CompletableFuture.completedFuture(new Sample(List.of()))
                                 : gateway.sampleUsers(ruleSet, SAMPLE_SIZE).thenApply(Sample::new));
+        cluster.rpc()
+                .register(
+                        SAMPLE_RECENT_USERS,
+                        ruleSet -> gateway == null
+                                ? CompletableFuture.completedFuture(new Sample(List.of()))
+                                : gateway.sampleRecentUsers(ruleSet).thenApply(Sample::new));
+    }
+
+    /** Like {@link #sampleUsers}, but returns the users who connected last if none is connected. */
+    List<RequestContext> sampleConnectedOrRecentUsers(String ruleSet) {
+        List<RequestContext> users = sampleUsers(ruleSet);
+        return users.isEmpty() ? collectSample(SAMPLE_RECENT_USERS, FeatureLevel.LEVEL_5, ruleSet) : users;
     }
 
     /** Blocks. Throws if the sample is empty and a live gateway did not answer, because that one can have users. */
     public List<RequestContext> sampleUsers(String ruleSet) {
+        return collectSample(SAMPLE_USERS, FeatureLevel.LEVEL_3, ruleSet);
+    }
+
+    private List<RequestContext> collectSample(RpcMethod<String, Sample> method, FeatureLevel level, String ruleSet) {
         List<NodeRecord> gateways = cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.GATEWAY)
-                        && node.supportedFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)
+                        && node.supportedFeatureLevel().isAtLeast(level)
                         && cluster.liveness().isAlive(node.id()))
                 .toList();
-        Map<NodeId, Sample> samples = cluster.callLiveNodes(gateways, SAMPLE_USERS, ruleSet, CALL_TIMEOUT)
-                .join();
+        Map<NodeId, Sample> samples =
+                cluster.callLiveNodes(gateways, method, ruleSet, CALL_TIMEOUT).join();
         List<RequestContext> users = new ArrayList<>();
         samples.values().forEach(sample -> users.addAll(sample.users()));
         if (users.isEmpty() && samples.size() < gateways.size()) {

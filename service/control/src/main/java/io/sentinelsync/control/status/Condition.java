@@ -44,6 +44,7 @@ public record Condition(
         CERTIFICATE_EXPIRING,
         JWKS_UNAVAILABLE,
         USERS_CANNOT_SYNC,
+        CLIENTS_AHEAD,
         SLOW_CONFIRMATIONS,
         REQUESTS_FAILING,
         STORAGE_READS_FAILING,

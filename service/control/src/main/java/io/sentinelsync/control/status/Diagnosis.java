@@ -69,6 +69,7 @@ record Diagnosis(
         conditions.addAll(LoadConditions.listConditions(load, failureSamples, time));
         nodes.forEach(node -> conditions.addAll(NodeConditions.listConditions(node, reachableNodes, time)));
         conditions.addAll(NodeConditions.listRemovals(nodes));
+        conditions.addAll(NodeConditions.listClientsAhead(nodes));
         sourceMembers.stream()
                 .filter(SourceMember::isLagging)
                 .map(member -> "%s by %.1f s".formatted(member.address(), member.lagMillis() / 1e3))

@@ -63,6 +63,33 @@ final class NodeConditions {
                 .toList();
     }
 
+    /** Returns none while a node runs a release whose command line cannot decode the code. */
+    static List<Condition> listClientsAhead(List<NodeView> nodes) {
+        if (!nodes.stream().allMatch(node -> node.supportedFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5))) {
+            return List.of();
+        }
+        List<Condition> conditions = new ArrayList<>();
+        for (NodeView node : nodes) {
+            NodeReport report = node.report();
+            if (report == null || report.gateway() == null) {
+                continue;
+            }
+            for (GatewayStatistics.ClientsAhead clients : report.gateway().clientsAhead()) {
+                conditions.add(Condition.ofNode(
+                        WARNING,
+                        Code.CLIENTS_AHEAD,
+                        node.id(),
+                        "has %d clients of ruleSet=%s that report an operation above their stream's checkpoint, such as %s with opId=%d. Their edits may stay unconfirmed. Remedy: see \"Clients are ahead of their stream\" in docs/runbook.md."
+                                .formatted(
+                                        clients.connectionCount(),
+                                        clients.ruleSet(),
+                                        Json.encode(clients.exampleUserId()).toUtf8(),
+                                        clients.exampleOpId())));
+            }
+        }
+        return conditions;
+    }
+
     private void checkMembership(NodeReport report, Set<NodeId> reachableNodes) {
         List<NodeId> peers = report.unreachablePeers().stream()
                 .filter(reachableNodes::contains)

@@ -24,6 +24,7 @@ import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UserLossesTest {
     private static final int USER_COUNT = 20;
@@ -155,6 +156,35 @@ class UserLossesTest {
                         createVersion(rules.formatted(parameter))))
                 .hasSize(reasonCount)
                 .allMatch(reason -> reason.contains("the table parts"));
+    }
+
+    @Test
+    void acceptsUnchangedQueryOfEmptyTableInLargeBucket() {
+        String rules = """
+                config: {edition: 3}
+                streams:
+                  work:
+                    auto_subscribe: true
+                    queries:
+                      - SELECT _id AS id FROM jobs WHERE %s
+                      - SELECT _id AS id FROM warnings WHERE crew = connection.parameter('crew')
+                """;
+
+        assertThat(UserLosses.describeLosses(
+                        USERS,
+                        createVersion(rules.formatted("crew = connection.parameter('crew')")),
+                        createVersion(rules.formatted("crew = 'a'"))))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Gateways forget their users at a restart; see journal/bug-mistyped-claim-without-clients.md",
+            withExceptions = AssertionError.class)
+    void reportsMistypedClaimIfNoGatewayKnowsAUser() {
+        assertThat(UserLosses.describeLosses(
+                        List.of(), createVersion(RULES), createVersion(RULES.replace("'employee'", "'emplyee'"))))
+                .isNotEmpty();
     }
 
     private static List<String> describeLosses(String candidateRules) {

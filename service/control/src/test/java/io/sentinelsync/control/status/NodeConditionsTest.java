@@ -86,6 +86,21 @@ class NodeConditionsTest {
                 .allMatch(condition -> condition.code() == Condition.Code.NODE_REMOVING);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 1", "4, 0"})
+    void reportsClientsAheadFromFeatureLevelFive(int level, int expectedCount) {
+        var clients = Map.of("ruleSet", "north", "connectionCount", 2, "exampleUserId", "ana", "exampleOpId", 7);
+        NodeReport report =
+                Json.MAPPER.convertValue(Map.of("gateway", Map.of("clientsAhead", List.of(clients))), NodeReport.class);
+        var node = new NodeView(
+                NODE, new Address("localhost", 1), "", List.of(), "ready", new FeatureLevel(level), report);
+
+        assertThat(NodeConditions.listClientsAhead(List.of(node)))
+                .hasSize(expectedCount)
+                .allMatch(condition -> condition.code() == Condition.Code.CLIENTS_AHEAD
+                        && condition.message().contains("\"ana\" with opId=7"));
+    }
+
     private static Map<String, Object> describeGateway(boolean isReady) {
         return Map.of("gateway", Map.of("ready", isReady));
     }

@@ -205,7 +205,10 @@ public final class GatewayService implements AutoCloseable {
                 transport.metrics().getSentBytes(),
                 transport.refusedUsers().summarizeRefusals(),
                 transport.metrics().getFailureSamples(),
-                transport.tokenVerifier().listJwksFailures());
+                transport.tokenVerifier().listJwksFailures(),
+                statuses.stream()
+                        .flatMap(status -> status.clientsAhead().stream())
+                        .toList());
     }
 
     /** Returns the user's sync streams, pending requests and history on this node, in all rule sets. */
@@ -227,6 +230,12 @@ public final class GatewayService implements AutoCloseable {
     public CompletableFuture<List<RequestContext>> sampleUsers(String ruleSet, int maxCount) {
         RuleSetActor actor = actors.get(ruleSet);
         return actor == null ? CompletableFuture.completedFuture(List.of()) : actor.sampleUsers(maxCount);
+    }
+
+    /** Like {@link #sampleUsers}, for the users who connected last, including those who have disconnected. */
+    public CompletableFuture<List<RequestContext>> sampleRecentUsers(String ruleSet) {
+        RuleSetActor actor = actors.get(ruleSet);
+        return actor == null ? CompletableFuture.completedFuture(List.of()) : actor.sampleRecentUsers();
     }
 
     @Override

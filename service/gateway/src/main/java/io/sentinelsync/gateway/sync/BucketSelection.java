@@ -140,6 +140,7 @@ final class BucketSelection {
         }
         Sets.difference(previousBuckets, collectSubscribedBuckets())
                 .forEach(bucket -> bucket.getView().releaseBucket(bucket, session));
+        session.checkLookupMemory();
     }
 
     /**

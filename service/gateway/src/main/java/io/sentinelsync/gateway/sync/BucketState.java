@@ -155,6 +155,11 @@ final class BucketState {
         return baseRows != null && baseRows.hasDroppedRows();
     }
 
+    /** Returns the reservation of a lookup's rows in the {@link BucketBudget}. */
+    long getReservedBucketCount() {
+        return baseRows == null ? 0 : baseRows.getReservedBucketCount();
+    }
+
     private void releaseRows() {
         if (baseRows != null) {
             baseRows.releaseMemory();

@@ -4,20 +4,25 @@ import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The streams from which a connecting client has downloaded, according to its bucket names. Those are the client's input,
  * so they may delay its first checkpoint, but never select a stream.
+ *
+ * @param highestOpId the highest position in a bucket of those streams, or 0
  */
-record ClientOrigin(boolean hasBuckets, Set<String> streamIds) {
-    static ClientOrigin fromBucketNames(Set<String> bucketNames) {
+record ClientOrigin(boolean hasBuckets, Set<String> streamIds, long highestOpId) {
+    static ClientOrigin fromPositions(Map<String, Long> positions) {
+        Map<String, Long> opIdsByStream = new HashMap<>();
+        positions.forEach((name, opId) ->
+                BucketState.findStreamPrefix(name).ifPresent(id -> opIdsByStream.merge(id, opId, Math::max)));
         return new ClientOrigin(
-                !bucketNames.isEmpty(),
-                bucketNames.stream()
-                        .flatMap(name -> BucketState.findStreamPrefix(name).stream())
-                        .collect(Collectors.toSet()));
+                !positions.isEmpty(),
+                opIdsByStream.keySet(),
+                opIdsByStream.values().stream().reduce(0L, Math::max));
     }
 
     /** Returns whether the client comes from another service, or from a stream that exists outside {@code ruleSet}. */

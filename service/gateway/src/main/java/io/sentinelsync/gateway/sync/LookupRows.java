@@ -100,6 +100,10 @@ public final class LookupRows {
         return new BucketSummary(0, 0, lastReadOpId);
     }
 
+    long getReservedBucketCount() {
+        return reservedBucketCount;
+    }
+
     int getRowCount() {
         return rows.size();
     }

@@ -1,5 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.sentinelsync.cluster.metadata.MetadataView;
@@ -10,6 +12,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.GatewayStatistics.ClientsAhead;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
@@ -18,8 +21,10 @@ import io.sentinelsync.stream.ObservedRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -30,6 +35,8 @@ import java.util.stream.Collectors;
  */
 public final class RuleSetActor {
     private static final int MAX_SAMPLED_LARGE_CONTEXT_BYTES = 4 << 20;
+    private static final int MAX_RECENT_USER_COUNT = 200;
+    private static final int MAX_RECENT_USER_BYTES = 1 << 20;
 
     /** The interval at which the owner must call {@link #onTimer}. */
     public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
@@ -39,7 +46,8 @@ public final class RuleSetActor {
             Map<StreamId, Integer> sessionsByStream,
             int pendingRequestCount,
             int bucketCount,
-            Map<StreamId, Boolean> feedLiveness) {}
+            Map<StreamId, Boolean> feedLiveness,
+            Optional<ClientsAhead> clientsAhead) {}
 
     private final String name;
     private final SyncEnvironment environment;
@@ -53,7 +61,17 @@ public final class RuleSetActor {
     private final UserRateLimiter rateLimiter;
     private final UserWorkLimiter workLimiter;
     private final ListMultimap<Long, Session> sessionsByUser = ArrayListMultimap.create(16, 1);
-    private volatile Status status = new Status(Map.of(), 0, 0, Map.of());
+    /** The highest reported operation ID of each session for which that ID is above the head of its stream. */
+    private final Map<Session, Long> opIdsAboveHead = new LinkedHashMap<>();
+    /** The request of each user who was admitted recently, by user key. */
+    private final Cache<Long, RequestContext> recentUsers = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_RECENT_USER_BYTES)
+            .<Long, RequestContext>weigher((userKey, context) -> Math.max(
+                    StreamRequest.estimateContextBytes(context), MAX_RECENT_USER_BYTES / MAX_RECENT_USER_COUNT))
+            .build();
+
+    private volatile Status status = new Status(Map.of(), 0, 0, Map.of(), Optional.empty());
     private boolean isClosed;
 
     /**
@@ -112,7 +130,7 @@ public final class RuleSetActor {
     /** Opens a sync stream. Refusals are reported to {@code output}. The caller must close the session. */
     public Session openSession(AuthenticatedUser user, StreamRequest request, SessionOutput output) {
         var session = new Session(this, user, request, output);
-        ClientOrigin origin = ClientOrigin.fromBucketNames(request.positions().keySet());
+        ClientOrigin origin = ClientOrigin.fromPositions(request.positions());
         // Registering first means that a checkpoint request is either below the heads read next or seen in the feed.
         Futures.logFailure(Futures.composeAsync(() -> registerSession(session), scheduler::executeInBackground)
                 .thenCompose(ignored -> environment.metadataReader().get())
@@ -195,6 +213,12 @@ public final class RuleSetActor {
                 scheduler);
     }
 
+    /** Returns the requests of the users who were admitted last, including those who have disconnected. */
+    public CompletableFuture<List<RequestContext>> sampleRecentUsers() {
+        return CompletableFuture.supplyAsync(
+                () -> List.copyOf(recentUsers.asMap().values()), scheduler);
+    }
+
     public void onTimer() {
         scheduler.execute(() -> {
             if (isClosed) {
@@ -215,7 +239,8 @@ public final class RuleSetActor {
                                     view -> view.getSessions().size())),
                     requests.getPendingCount(),
                     views.stream().mapToInt(StreamView::getBucketCount).sum(),
-                    views.stream().collect(Collectors.toMap(StreamView::getStreamId, StreamView::isLive)));
+                    views.stream().collect(Collectors.toMap(StreamView::getStreamId, StreamView::isLive)),
+                    summarizeClientsAhead());
         });
     }
 
@@ -268,22 +293,56 @@ public final class RuleSetActor {
     void resizeReservation(Session session, long newCount) {
         long increase = newCount - session.getReservedBucketCount();
         if (increase > 0) {
-            long userCount = increase
-                    + sessionsByUser.get(session.getUserKey()).stream()
-                            .mapToLong(Session::getReservedBucketCount)
-                            .sum();
-            if (userCount > environment.limits().maxBucketsPerUser()) {
-                throw GatewayError.LIMIT_EXCEEDED.createException(
-                        "The user's sync streams on this node would have bucketCount=%d, above maxBucketsPerUser=%d."
-                                .formatted(userCount, environment.limits().maxBucketsPerUser()));
-            }
+            checkUserMemory(session.getUserKey(), increase);
         }
         environment.bucketBudget().resizeReservation(session.getReservedBucketCount(), newCount);
+    }
+
+    /** Throws LIMIT_EXCEEDED if the user's sessions, the rows of their lookups and {@code increase} exceed maxBucketsPerUser. */
+    void checkUserMemory(long userKey, long increase) {
+        List<Session> sessions = sessionsByUser.get(userKey);
+        long maxCount = environment.limits().maxBucketsPerUser();
+        long reservedCount = increase
+                + sessions.stream().mapToLong(Session::getReservedBucketCount).sum();
+        // This sum counts a shared lookup once for each session, so it is a cheap upper bound.
+        if (reservedCount
+                        + sessions.stream()
+                                .mapToLong(Session::getLookupBucketCount)
+                                .sum()
+                <= maxCount) {
+            return;
+        }
+        long userCount = reservedCount
+                + sessions.stream()
+                        .flatMap(session -> session.getLookups().stream())
+                        .distinct()
+                        .mapToLong(BucketState::getReservedBucketCount)
+                        .sum();
+        if (userCount > maxCount) {
+            throw GatewayError.LIMIT_EXCEEDED.createException(
+                    "The user's sync streams on this node would have bucketCount=%d, above maxBucketsPerUser=%d."
+                            .formatted(userCount, maxCount));
+        }
     }
 
     void removeSession(Session session) {
         sessionsByUser.remove(session.getUserKey(), session);
         largeResolutions.removeSession(session);
+        opIdsAboveHead.remove(session);
+    }
+
+    private Optional<ClientsAhead> summarizeClientsAhead() {
+        opIdsAboveHead
+                .entrySet()
+                .removeIf(
+                        entry -> router.getRoutedView(entry.getKey()).getHead().checkpointId() >= entry.getValue());
+        return opIdsAboveHead.entrySet().stream()
+                .findFirst()
+                .map(entry -> new ClientsAhead(
+                        name,
+                        opIdsAboveHead.size(),
+                        UserInspection.truncateText(entry.getKey().getUser().userId()),
+                        entry.getValue()));
     }
 
     private void admitRequest(long userKey) {
@@ -330,10 +389,14 @@ public final class RuleSetActor {
                 .thenAcceptAsync(
                         bound -> {
                             applyRouting(metadata);
-                            router.admitSession(
-                                    session,
-                                    Math.max(bound.checkpointId(), origin.computeDeletedStreamBound(metadata)),
-                                    bound.heads());
+                            long minimumCheckpointId =
+                                    Math.max(bound.checkpointId(), origin.computeDeletedStreamBound(metadata));
+                            router.admitSession(session, minimumCheckpointId, bound.heads());
+                            recentUsers.put(session.getUserKey(), session.getRequestContext());
+                            // The bound was read after the connect, so a lagging feed cannot cause this condition.
+                            if (origin.highestOpId() > minimumCheckpointId && !session.isClosed()) {
+                                opIdsAboveHead.put(session, origin.highestOpId());
+                            }
                         },
                         scheduler::executeInBackground);
     }

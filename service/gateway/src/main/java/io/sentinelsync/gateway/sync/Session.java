@@ -52,6 +52,9 @@ public final class Session {
     private volatile boolean isCloseRequested;
 
     private long reservedBucketCount;
+    /** The reservations of this session's lookups at its last resolution. */
+    private long lookupBucketCount;
+
     private boolean isResponseScheduled;
     private boolean isResponseStarted;
     private boolean hasIncompleteCheckpoint;
@@ -121,6 +124,25 @@ public final class Session {
     /** Reserves memory for the request and a bucket set of {@code bucketBytes}. Throws LIMIT_EXCEEDED if there is none. */
     void reserveMemory(long bucketBytes) {
         resizeReservation((requestBytes + bucketBytes) / BucketBudget.BYTES_PER_BUCKET);
+    }
+
+    List<BucketState> getLookups() {
+        return selection.getLookups();
+    }
+
+    long getLookupBucketCount() {
+        return lookupBucketCount;
+    }
+
+    /** Throws LIMIT_EXCEEDED if the rows of this session's lookups have grown beyond its user's limit. */
+    void checkLookupMemory() {
+        long previousCount = lookupBucketCount;
+        lookupBucketCount = getLookups().stream()
+                .mapToLong(BucketState::getReservedBucketCount)
+                .sum();
+        if (lookupBucketCount > previousCount) {
+            actor.checkUserMemory(userKey, 0);
+        }
     }
 
     void chargeWork(long workUnits) {
@@ -493,6 +515,7 @@ public final class Session {
             state = SessionState.CLOSED;
             transfer = null;
             selection.releaseBuckets(this);
+            setAwaitedView(null);
             switchView(null);
             resizeReservation(0);
             actor.removeSession(this);

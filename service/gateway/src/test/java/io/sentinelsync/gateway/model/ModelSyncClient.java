@@ -59,7 +59,13 @@ public final class ModelSyncClient {
 
     /** Adds a bucket that the client downloaded from another service. */
     public void addForeignBucket(String name) {
-        storedBuckets.put(name, new StoredBucket());
+        addForeignBucket(name, 0);
+    }
+
+    public void addForeignBucket(String name, long afterOpId) {
+        var bucket = new StoredBucket();
+        bucket.afterOpId = afterOpId;
+        storedBuckets.put(name, bucket);
     }
 
     /** Deletes the buckets whose checksums differ from the announced ones, and returns whether there were any. */

@@ -7,9 +7,11 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.GatewayStatistics.ClientsAhead;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelStream;
 import io.sentinelsync.rules.RequestContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -189,6 +191,117 @@ class AdmissionTest {
         connectClient();
 
         assertThat(ana.receivedWrites).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "After its first rows the client looks like any other; see journal/bug-moved-client-without-rows.md",
+            withExceptions = AssertionError.class)
+    void confirmsNoEditOfMovedClientThatReconnectsAfterItsFirstRows() {
+        simulation.source.writeDocument("jobs", "2", "ana", "confirmed by another service");
+        connectClient();
+
+        connectClient();
+
+        assertThat(ana.client.getWriteCheckpointId()).isZero();
+    }
+
+    @Test
+    void sendsAnsweredWriteCheckpointAfterReconnectWhileStreamPublishesNothing() {
+        connectClient();
+        ana.disconnect();
+        simulation.source.writeDocument("jobs", "2", "ana", "repair");
+        long expectedId = simulation.publishCheckpoint();
+
+        connectClient();
+
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The client's last checkpoint is unknown; see journal/bug-unrouted-stream-serves-clients.md",
+            withExceptions = AssertionError.class)
+    void sendsLastCheckpointToClientOfDeletedStreamWhileStreamPublishesNothing() {
+        ana.client.addForeignBucket(new StreamId(1L << 45) + "#jobs");
+        cluster.putRuleSet(
+                new RuleSetRecord("south", OTHER_POLICY, new StreamId(1L << 46), null, 0, 0, cluster.bumpSentinel()));
+
+        connectClient();
+
+        assertThat(ana.client.getRows()).containsKey("jobs/1");
+    }
+
+    @Test
+    void releasesClosedSessionWhoseCutoverRequestIsNotCommitted() {
+        connectClient();
+
+        ana.disconnect();
+        simulation.deliverMessages();
+
+        List<Session> waiters = new ArrayList<>();
+        simulation
+                .actors
+                .get(0)
+                .getRouter()
+                .getCutoverRequests()
+                .forEachWaiter((view, session) -> waiters.add(session));
+        assertThat(waiters).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsClientAheadUntilHeadReachesItsPosition(boolean isItsStreamLost) {
+        long opId = cluster.bumpSentinel();
+        ana.client.addForeignBucket((isItsStreamLost ? new StreamId(1L << 45) : firstStream.getId()) + "#jobs", opId);
+
+        connectClient();
+        assertThat(readClientsAhead()).contains(new ClientsAhead("default", 1, "ana", opId));
+
+        simulation.publishCheckpoint();
+        assertThat(readClientsAhead()).isEmpty();
+    }
+
+    @Test
+    void reportsClientAheadUntilItDisconnects() {
+        ana.client.addForeignBucket(firstStream.getId() + "#jobs", 1L << 60);
+        connectClient();
+        assertThat(readClientsAhead()).isPresent();
+
+        ana.disconnect();
+
+        assertThat(readClientsAhead()).isEmpty();
+    }
+
+    @Test
+    void doesNotReportPositionOfAnotherServiceAsAhead() {
+        ana.client.addForeignBucket("1#jobs", 1L << 60);
+        connectClient();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getRows()).containsKey("jobs/1");
+        assertThat(readClientsAhead()).isEmpty();
+    }
+
+    @Test
+    void samplesDisconnectedUserOnceAsRecentUser() {
+        connectClient();
+        connectClient();
+        ana.disconnect();
+        simulation.deliverMessages();
+
+        var connectedUsers = simulation.actors.get(0).sampleUsers(10);
+        var recentUsers = simulation.actors.get(0).sampleRecentUsers();
+        simulation.deliverMessages();
+
+        assertThat(connectedUsers.join()).isEmpty();
+        assertThat(recentUsers.join()).hasSize(1);
+    }
+
+    private Optional<ClientsAhead> readClientsAhead() {
+        simulation.advanceTime(2 * RuleSetActor.TICK_INTERVAL.toMillis());
+        return simulation.actors.get(0).getStatus().clientsAhead();
     }
 
     private void connectClient() {
