@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences of operator commands, with the planner running between them. A move takes 10 s and the rollback window 60 s. */
 class DeploymentSequenceTest {
@@ -63,6 +64,21 @@ class DeploymentSequenceTest {
         deployRules("good", "north");
         runSeconds(200);
         assertThat(getState().active().version()).isEqualTo(3);
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The next deployment forgets the correction; see journal/bug-abort-keeps-corrected-audience.md",
+            withExceptions = AssertionError.class)
+    void restoresAudienceAtAbortAfterCorrectedAudienceAndRules() {
+        connectedAudiences = List.of();
+        deployRules("second", "feild");
+        deployRules("second", "field");
+        deployRules("third", "field");
+
+        applyAction("abort");
+
         assertThat(getAudiences()).containsExactly("north");
     }
 
