@@ -57,11 +57,24 @@ final class StoredBucketContents implements BucketContents {
                     && readPrefixes.add(SyncRules.getBucketPrefix(bucket), 1) < MAX_READ_BUCKETS_PER_PREFIX;
             samples.add(
                     isRead
-                            ? storage.readPages(point, List.of(new BucketRange(bucket, 0)), MAX_READ_BYTES_PER_BUCKET)
-                                    .thenApply(pages -> countRows(pages.get(0), operationCount))
+                            ? readFirstPageWithRows(point, new BucketRange(bucket, 0))
+                                    .thenApply(page -> countRows(page, operationCount))
                             : CompletableFuture.completedFuture(new RowSample(Map.of(), operationCount)));
         }
         return samples.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** A page has no row if later operations supersede all of its own. */
+    private CompletableFuture<BucketPage> readFirstPageWithRows(ReadPoint point, BucketRange range) {
+        return storage.readPages(point, List.of(range), MAX_READ_BYTES_PER_BUCKET)
+                .thenCompose(pages -> {
+                    BucketPage page = pages.get(0);
+                    boolean hasRows =
+                            page.operations().stream().anyMatch(operation -> operation.kind() == Operation.Kind.PUT);
+                    return hasRows || !page.hasMore()
+                            ? CompletableFuture.completedFuture(page)
+                            : readFirstPageWithRows(point, page.getNextRange());
+                });
     }
 
     private static RowSample countRows(BucketPage page, long operationCount) {
