@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 class StreamLogFaultTest {
     private static final Logger LOG = LoggerFactory.getLogger(StreamLogFaultTest.class);
     private static final int MAX_DEFECT_ATTEMPTS = 20;
+    private static final int MAX_DEFECT_CLUSTER_COUNT = 8;
 
     @TempDir
     Path directory;
@@ -66,6 +67,20 @@ class StreamLogFaultTest {
         "SKIPS_ENTRY_FROM_DISK, POWER_LOSS, WRONG_REPLICA"
     })
     void detectsPlantedDefect(PlantedDefect defect, Fault fault, Violation expected) throws IOException {
+        Map<Violation, String> violations = Map.of();
+        for (int index = 0; index < MAX_DEFECT_CLUSTER_COUNT; index++) {
+            violations = injectUntilViolation(directory.resolve("cluster-" + index), defect, fault, expected);
+            // The defect can cause another violation first, after which a cluster compares no replica.
+            if (violations.isEmpty() || violations.containsKey(expected)) {
+                break;
+            }
+        }
+
+        assertThat(violations).containsKey(expected);
+    }
+
+    private static Map<Violation, String> injectUntilViolation(
+            Path directory, PlantedDefect defect, Fault fault, Violation expected) throws IOException {
         try (var cluster = new StreamCluster(directory, 1, defect)) {
             Map<Violation, String> violations = cluster.history.getViolations();
             for (int attempt = 0; attempt < MAX_DEFECT_ATTEMPTS && !violations.containsKey(expected); attempt++) {
@@ -74,8 +89,7 @@ class StreamLogFaultTest {
                 cluster.awaitRecovery();
                 cluster.checkReplicas();
             }
-
-            assertThat(violations).containsKey(expected);
+            return Map.copyOf(violations);
         }
     }
 }
