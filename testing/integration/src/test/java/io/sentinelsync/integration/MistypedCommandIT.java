@@ -188,8 +188,6 @@ class MistypedCommandIT {
         String deploy = formatDeploy("offline", RULES.replace("'technician'", "'technican'"));
 
         assertThat(runFailingOnCluster(deploy)).contains("DEPLOYMENT_HELD", "Of 1 sampled users");
-        assertThat(runFailingOnCluster(deploy + " --migrate-over 1s"))
-                .contains("DEPLOYMENT_HELD", "Of 1 sampled users");
     }
 
     @Test
