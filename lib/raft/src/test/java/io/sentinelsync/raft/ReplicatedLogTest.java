@@ -43,6 +43,7 @@ class ReplicatedLogTest {
                     .toList();
             Map<Long, Bytes> acknowledgedEntries = new HashMap<>();
             for (int round = 0; !pendingEntries.isEmpty(); round++) {
+                assertThat(round).as("pipelines that an election interrupted").isLessThan(10);
                 var log = (RatisLog) group.getNode(group.awaitLeader()).log();
                 List<CompletableFuture<Bytes>> results = new ArrayList<>();
                 for (Bytes entry : pendingEntries) {
@@ -53,6 +54,7 @@ class ReplicatedLogTest {
                                 .stepDown()
                                 .exceptionally(deposed -> null)
                                 .join();
+                        awaitLeadershipLosses(nodes, 1);
                     }
                 }
                 for (int index = 0; index < results.size(); index++) {
