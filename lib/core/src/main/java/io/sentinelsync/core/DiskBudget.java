@@ -37,12 +37,12 @@ public final class DiskBudget {
         writtenBytesAtLastSample = writtenBytes.get();
     }
 
-    /** Reports that a log is about to write {@code byteCount} bytes. Any thread may call it. */
+    /** Reports that a log or a flush of storage is about to write {@code byteCount} bytes. Any thread may call it. */
     public void recordWrite(long byteCount) {
         writtenBytes.addAndGet(byteCount);
     }
 
-    /** Returns whether a log may accept entries. One that catches up can write more than the reserve between two samples. */
+    /** Returns whether a log or a store may accept entries. One that catches up can write more than the reserve between two samples. */
     public boolean admitsWrites() {
         long unmeasuredBytes = writtenBytes.get() - measuredWrittenBytes;
         return !isExhausted && unmeasuredBytes <= getSpareBytes();
@@ -74,6 +74,14 @@ public final class DiskBudget {
      */
     public long getLogShareBytes(int logCount) {
         return Math.max(0, freeBytes - computeReserveBytes(totalBytes)) / (2L * Math.max(1, logCount));
+    }
+
+    /**
+     * Returns how many applied bytes each of {@code storeCount} stores may leave unflushed. Their flushes then take at most a
+     * quarter of the free space.
+     */
+    public long getMaxUnflushedBytes(int storeCount) {
+        return freeBytes / (4L * Math.max(1, storeCount));
     }
 
     /** Returns the space of which a spool of {@code spoolBytes} takes its share. It excludes half of the reserve. */

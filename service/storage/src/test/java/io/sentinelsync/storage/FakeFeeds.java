@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /** Serves partition feeds from a {@link ModelStream} whose prefix can be purged. */
-final class FakeFeeds implements Feeds {
+public final class FakeFeeds implements Feeds {
     private static final Executor POLLER = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final ModelStream model;
@@ -32,7 +32,7 @@ final class FakeFeeds implements Feeds {
     private volatile long flushedIndex;
     private volatile String omittedBucket = "";
 
-    FakeFeeds(ModelStream model, AtomicLong purgedIndex) {
+    public FakeFeeds(ModelStream model, AtomicLong purgedIndex) {
         this.model = model;
         this.purgedIndex = purgedIndex;
     }

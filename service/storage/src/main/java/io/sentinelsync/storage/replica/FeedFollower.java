@@ -61,9 +61,9 @@ final class FeedFollower {
         return behindLog;
     }
 
-    /** Subscribes to the store's partitions from its position, unless that subscription exists or the disk is exhausted. */
+    /** Subscribes to the store's partitions from its position, unless that subscription exists or the disk has no room. */
     void updateSubscription() {
-        if (environment.diskBudget.isExhausted()) {
+        if (!environment.diskBudget.admitsWrites()) {
             closeSubscription();
             waiters.setAppliedIndex(store.getHead().position().index());
             return;
@@ -106,6 +106,10 @@ final class FeedFollower {
                 behindLog = false;
                 waiters.setAppliedIndex(merged.head().position().index());
                 onApplied.accept(merged);
+                // A store that catches up can write more than the reserve before the next tick.
+                if (!environment.diskBudget.admitsWrites()) {
+                    closeSubscription();
+                }
             });
         }
 

@@ -13,6 +13,7 @@ import io.sentinelsync.stream.feed.Feeds;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -35,6 +36,7 @@ public final class ReplicaEnvironment implements AutoCloseable {
     /** Each replica may run one copy session. These permits are for further ones, each of which holds two chunks. */
     final Semaphore extraCopySessions = new Semaphore(EXTRA_COPY_SESSION_COUNT);
 
+    final AtomicInteger replicaCount = new AtomicInteger();
     final Counter appliedOperations;
     final Counter copiedBytes;
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.replica;
 
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.storage.StorageSettings;
 import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.storage.engine.CompactionBounds;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Schedules the flushes, compaction and scrubs of a store. Confined to the replica's thread, except for its getters. */
@@ -39,7 +41,13 @@ final class StoreMaintenance {
     private final BackgroundTask scrubTask;
     private final BackgroundTask reclaimTask;
     private final Duration scrubInterval;
-    private long unflushedBytes;
+    private final Consumer<Throwable> onFailure;
+
+    /** The part of {@link #appliedBytes} that completed flushes cover. */
+    private final AtomicLong flushedBytes = new AtomicLong();
+
+    private long appliedBytes;
+    private long appliedBytesAtFlushStart;
     private long uncompactedOperationCount;
     private int droppedPartitionCount;
     private volatile CompactionBounds bounds = CompactionBounds.NONE;
@@ -47,6 +55,7 @@ final class StoreMaintenance {
     StoreMaintenance(ReplicaEnvironment environment, BucketStore store, Consumer<Throwable> onFailure) {
         this.environment = environment;
         this.store = store;
+        this.onFailure = onFailure;
         StorageSettings settings = environment.settings;
         compactor = new Compactor(store);
         sharedRowCollector = new SharedRowCollector(store);
@@ -74,10 +83,18 @@ final class StoreMaintenance {
         return bounds;
     }
 
+    /** Blocks for a flush if the background flushes have left more unflushed than the free space allows. */
     void recordAppliedEntry(FeedEntry entry) {
-        unflushedBytes += entry.head().checkpointId() == 0 ? entry.estimateSize() : entry.estimateSharedSize();
+        appliedBytes += entry.head().checkpointId() == 0 ? entry.estimateSize() : entry.estimateSharedSize();
         uncompactedOperationCount += entry.operations().size();
         environment.appliedOperations.increment(entry.operations().size());
+        if (appliedBytes - flushedBytes.get() >= getMaxUnflushedBytes() && !environment.diskBudget.isExhausted()) {
+            try {
+                prepareFlush().run();
+            } catch (ServiceException e) {
+                onFailure.accept(e);
+            }
+        }
     }
 
     void recordDroppedPartitions(int partitionCount) {
@@ -91,7 +108,9 @@ final class StoreMaintenance {
         if (environment.diskBudget.isExhausted()) {
             return;
         }
-        if (flushTask.isDue(unflushedBytes >= FLUSH_BYTES ? Duration.ZERO : environment.settings.flushInterval())) {
+        boolean exceedsFlushBytes =
+                appliedBytes - appliedBytesAtFlushStart >= Math.min(FLUSH_BYTES, getMaxUnflushedBytes() / 2);
+        if (flushTask.isDue(exceedsFlushBytes ? Duration.ZERO : environment.settings.flushInterval())) {
             startFlush();
         }
         if (compactionTask.isDue(COMPACTION_INTERVAL)) {
@@ -118,13 +137,7 @@ final class StoreMaintenance {
      * when a flush is due, and replaces it. While a long collection runs, flushes continue on their own.
      */
     private void startFlush() {
-        unflushedBytes = 0;
-        long appliedIndex = store.getHead().position().index();
-        Runnable flushIfNeeded = () -> {
-            if (store.getFlushedIndex() < appliedIndex) {
-                store.flush();
-            }
-        };
+        Runnable flushIfNeeded = prepareFlush();
         if (collectionTask.isIdle()) {
             flushTask.restartInterval();
             collectionTask.start(() -> {
@@ -134,6 +147,24 @@ final class StoreMaintenance {
         } else {
             flushTask.start(flushIfNeeded);
         }
+    }
+
+    /** Charges the disk budget for the entries applied so far, and returns a task that makes them durable. */
+    private Runnable prepareFlush() {
+        environment.diskBudget.recordWrite(appliedBytes - appliedBytesAtFlushStart);
+        appliedBytesAtFlushStart = appliedBytes;
+        long coveredBytes = appliedBytes;
+        long appliedIndex = store.getHead().position().index();
+        return () -> {
+            if (store.getFlushedIndex() < appliedIndex) {
+                store.flush();
+            }
+            flushedBytes.accumulateAndGet(coveredBytes, Math::max);
+        };
+    }
+
+    private long getMaxUnflushedBytes() {
+        return environment.diskBudget.getMaxUnflushedBytes(environment.replicaCount.get());
     }
 
     /** Both bounds are published checkpoints, so a wrong clock changes how much is retained but no answer (I2). */

@@ -48,6 +48,7 @@ public final class StreamReplica {
         this.directory = directory;
         executor =
                 Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("storage-" + streamId + "-%d"));
+        environment.replicaCount.incrementAndGet();
         submitTask(() -> openStore(true));
         PeriodicTasks.scheduleTask(
                 executor, () -> runGuarded(this::reconcileStore), 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -74,6 +75,7 @@ public final class StreamReplica {
     public CompletableFuture<?> stop(boolean deleteData) {
         CompletableFuture<?> stopped = CompletableFuture.runAsync(() -> closeStore(deleteData), executor);
         executor.shutdown();
+        environment.replicaCount.decrementAndGet();
         return stopped;
     }
 

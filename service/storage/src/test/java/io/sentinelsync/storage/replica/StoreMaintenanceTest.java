@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreMaintenanceTest {
     private static final int ROW_BYTES = 1 << 20;
@@ -29,9 +28,6 @@ class StoreMaintenanceTest {
     private static final long FREE_BYTES = 3 << 20;
 
     @Test
-    @ExpectedToFail(
-            value = "The disk budget omits unflushed rows; see journal/bug-flush-fills-disk.md",
-            withExceptions = AssertionError.class)
     void flushesOrStopsLogBeforeUnflushedRowsExceedFreeSpace(@TempDir Path directory) {
         var diskBudget = new DiskBudget();
         diskBudget.recordSpace(2 * FREE_BYTES, FREE_BYTES);
