@@ -13,4 +13,4 @@ If all its sockets had moved, the cluster re-snapshotted from the copy and answe
 
 **Cost.** One more marker before a repair.
 
-**What remains.** The driver chooses a pooled socket for each command, so a node with sockets to both databases can pass the verification.
+**What remains.** The driver chooses a pooled socket for each command, so a node with [sockets to both databases](bug-sockets-to-original-and-copy.md) could pass the verification.

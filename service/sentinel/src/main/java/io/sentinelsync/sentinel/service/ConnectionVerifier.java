@@ -173,9 +173,8 @@ final class ConnectionVerifier {
                 .filter(node -> !node.failed() || node.id().equals(cluster.nodeId()))
                 .map(NodeRecord::id)
                 .collect(toSet());
-        if (voters.equals(Set.of(cluster.nodeId()))) {
+        if (voters.equals(Set.of(cluster.nodeId())) && contradictingPeers.isEmpty()) {
             verifiedGeneration = store.getConnectionGeneration();
-            contradictingPeers = List.of();
             return true;
         }
         WrittenMarker written = writeMarker();
@@ -194,7 +193,7 @@ final class ConnectionVerifier {
                         .thenApply(vote -> {
                             votes.put(peer.id(), vote);
                             var received = new MarkerVotes(voters, tieBreakers, Map.copyOf(votes));
-                            if (!awaitsAllVotes && received.isSameDatabase()) {
+                            if (!awaitsAllVotes && isAccepted(received)) {
                                 decision.complete(received);
                             }
                             return vote;
@@ -243,8 +242,18 @@ final class ConnectionVerifier {
         return store.hasMarker(marker.id(), marker.nonce());
     }
 
+    /** A refused node becomes the majority when its peers fail, so only a peer that finds its marker ends the refusal. */
+    private boolean isAccepted(MarkerVotes votes) {
+        return votes.isSameDatabase()
+                && (contradictingPeers.isEmpty()
+                        || votes.votes().values().stream()
+                                        .filter(Vote::hasMarker)
+                                        .count()
+                                > 1);
+    }
+
     private boolean applyVotes(MarkerVotes votes, Marker marker, long generation) {
-        if (votes.isSameDatabase()) {
+        if (isAccepted(votes)) {
             verifiedGeneration = generation;
             contradictingPeers = List.of();
             return true;

@@ -116,7 +116,7 @@ final class DatabaseGuard implements DatabaseCheck {
                 : Optional.of(new ServiceException(SentinelError.SOURCE_MISMATCH, """
                         This node has written a marker at source=%s that nodes=%s do not find, so it reaches another \
                         database than they do, and does not replicate it. Remedy: check which servers the hosts of \
-                        source.uri resolve to on each node.\
+                        source.uri resolve to on each node. If no other replicator remains, then restart this node.\
                         """.formatted(address, peers)));
     }
 

@@ -34,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -303,8 +304,7 @@ final class SentinelUpdater {
             }
         } else if (step instanceof WriteSentinel write
                 && isSkipDue(latest.firstCounter())
-                && store.replaceSentinel(
-                        observed, guard.getOwner().addName(write.document().toBsonDocument()))) {
+                && installSentinel(observed, write.document())) {
             updateEpoch(current -> current.markInstalled(latest.epoch())).get();
             if (latest.epoch() > 1) {
                 eventLog.recordEvent(
@@ -314,6 +314,14 @@ final class SentinelUpdater {
                                 .formatted(latest.epoch(), latest.firstCounter()));
             }
         }
+    }
+
+    /** A stream can have started the epoch, and a copy that received it would match every later bump. */
+    private boolean installSentinel(@Nullable Bytes observed, SentinelDocument document) {
+        if (document.epoch() > 1) {
+            guard.repeatVerification();
+        }
+        return store.replaceSentinel(observed, guard.getOwner().addName(document.toBsonDocument()));
     }
 
     /** Each epoch or fence skips at least one second's worth of counters, so more frequent ones would outrun the clock. */

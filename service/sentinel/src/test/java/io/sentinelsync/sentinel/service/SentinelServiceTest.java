@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
@@ -257,6 +258,48 @@ class SentinelServiceTest {
         });
 
         assertThat(SentinelEpoch.readFrom(metadata.getView()).epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void installsNoReportedEpochInCopyThatOnlyNewSocketsReach() {
+        confirmRequest(1);
+        await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(node -> node.service.isConnectionVerified()));
+        long epoch = database.getLastEvent().epoch();
+        var copy = new FakeSentinelStore.Database();
+        copy.restoreSentinel(database.getSentinel());
+        preferredWriter.store.database = copy;
+
+        requester.service.reportDamage(epoch, "A stream has read a damaged sentinel.");
+        await().atMost(TIMEOUT)
+                .until(() -> SentinelEpoch.readFrom(metadata.getView()).epoch() > epoch);
+        await().atMost(TIMEOUT).until(() -> {
+            preferredWriter.service.requestCheckpoint("default", 1, 2);
+            return !copy.getEvents().isEmpty()
+                    || preferredWriter.service.findRefusal().isPresent();
+        });
+
+        assertThat(copy.getEvents()).noneMatch(event -> event.epoch() > epoch);
+    }
+
+    @Test
+    void keepsRefusalWhenContradictingNodesFail() {
+        confirmRequest(1);
+        reconnectToCopy(List.of(requester));
+        await().atMost(TIMEOUT).until(() -> requester.service.findRefusal().isPresent());
+
+        for (Node node : nodes.subList(0, 2)) {
+            node.stopNode();
+            var key = NodeRecord.TABLE.getKey(node.id);
+            metadata.update((view, changes) ->
+                    changes.put(key, view.get(key).orElseThrow().withFailed(true)));
+        }
+        var attemptCount = new AtomicInteger();
+        requester.store.beforeMarkerWrite = attemptCount::incrementAndGet;
+
+        await().atMost(TIMEOUT)
+                .until(() -> attemptCount.get() >= 3
+                        || requester.service.findRefusal().isEmpty());
+        assertThat(requester.service.findRefusal()).isPresent();
     }
 
     @Test

@@ -19,6 +19,7 @@ final class ClientRecovery {
 
     private final BooleanSupplier trial;
     private final Set<MongoClient> loggedOutClients = ConcurrentHashMap.newKeySet();
+    private final Set<MongoClient> reroutedClients = ConcurrentHashMap.newKeySet();
 
     /** The clients that had no writable server at the previous check, although the trial client had one. */
     private List<MongoClient> suspectedClients = List.of();
@@ -33,17 +34,24 @@ final class ClientRecovery {
         loggedOutClients.add(client);
     }
 
+    /** Reports that a socket of {@code client} leads to another process than the monitors know. Thread-safe. */
+    void recordChangedRoute(MongoClient client) {
+        reroutedClients.add(client);
+    }
+
     /** Returns those of {@code clients} that the caller must replace. It can block for the trial's timeouts. */
     List<MongoClient> findOutdatedClients(Collection<MongoClient> clients) {
         List<MongoClient> previousSuspects = suspectedClients;
         suspectedClients = List.of();
         loggedOutClients.retainAll(clients);
-        boolean isLoggedOut = !loggedOutClients.isEmpty();
-        if ((!isLoggedOut && clients.stream().allMatch(ClientRecovery::hasWritableServer)) || !trial.getAsBoolean()) {
+        reroutedClients.retainAll(clients);
+        boolean replacesAllClients = !loggedOutClients.isEmpty() || !reroutedClients.isEmpty();
+        if ((!replacesAllClients && clients.stream().allMatch(ClientRecovery::hasWritableServer))
+                || !trial.getAsBoolean()) {
             return List.of();
         }
-        if (isLoggedOut) {
-            // All clients have the same user, and an idle one notices its logout only at its next command.
+        if (replacesAllClients) {
+            // All clients have the same user and route, and an idle one notices a change only at its next command.
             return List.copyOf(clients);
         }
         suspectedClients =

@@ -4,6 +4,7 @@ import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSocketReadTimeoutException;
 import com.mongodb.MongoTimeoutException;
+import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
@@ -41,6 +42,7 @@ final class PinnedSession implements AutoCloseable {
     private final PinningServerSelector.Pin pin;
     private final @Nullable TimeoutLevel timeout;
     private final ClientRecovery recovery;
+    private final SocketInspector sockets;
     private final ClientSession session;
 
     PinnedSession(
@@ -49,13 +51,15 @@ final class PinnedSession implements AutoCloseable {
             String database,
             PinningServerSelector.Pin pin,
             @Nullable TimeoutLevel timeout,
-            ClientRecovery recovery) {
+            ClientRecovery recovery,
+            SocketInspector sockets) {
         this.client = client;
         this.readTimeout = readTimeout;
         this.database = database;
         this.pin = pin;
         this.timeout = timeout;
         this.recovery = recovery;
+        this.sockets = sockets;
         try {
             session = client.startSession(SESSION_OPTIONS);
         } catch (IllegalStateException e) {
@@ -85,12 +89,15 @@ final class PinnedSession implements AutoCloseable {
     RawBsonDocument runCommand(String commandDatabase, BsonDocument command) {
         long startNanos = System.nanoTime();
         try {
-            Bytes reply = pin.runPinned(readPreference -> client.getDatabase(commandDatabase)
-                    .runCommand(session, addTimeLimit(command), readPreference, Bytes.class));
+            RawBsonDocument reply = pin.runPinned(readPreference -> sockets.runCommand(
+                    addTimeLimit(command),
+                    attempted -> sendCommand(commandDatabase, attempted, readPreference),
+                    pin::isConnectionAccepted,
+                    () -> recovery.recordChangedRoute(client)));
             if (timeout != null) {
                 timeout.recordReply(startNanos, System.nanoTime());
             }
-            return RawBson.wrapDocument(reply);
+            return reply;
         } catch (MongoException e) {
             if (e instanceof MongoSocketReadTimeoutException) {
                 recordTimeout();
@@ -121,6 +128,11 @@ final class PinnedSession implements AutoCloseable {
     @Override
     public void close() {
         session.close();
+    }
+
+    private RawBsonDocument sendCommand(String commandDatabase, BsonDocument command, ReadPreference readPreference) {
+        return RawBson.wrapDocument(
+                client.getDatabase(commandDatabase).runCommand(session, command, readPreference, Bytes.class));
     }
 
     private BsonDocument addTimeLimit(BsonDocument command) {

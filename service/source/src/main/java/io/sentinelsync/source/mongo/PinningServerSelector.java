@@ -96,6 +96,10 @@ final class PinningServerSelector implements ServerSelector {
             acceptsConnection = check;
         }
 
+        boolean isConnectionAccepted() {
+            return acceptsConnection.getAsBoolean();
+        }
+
         <T> T runPinned(Function<ReadPreference, T> command) {
             currentPin.set(this);
             try {

@@ -54,6 +54,7 @@ final class SourceClients implements AutoCloseable {
 
     private final ServerHealth health = new ServerHealth();
     private final ReconnectionDetector reconnections = new ReconnectionDetector();
+    private final SocketInspector sockets = new SocketInspector(reconnections);
     private final PinningServerSelector selector = new PinningServerSelector(health);
     private final ClientRecovery recovery = new ClientRecovery(this::tryNewClient);
     private final ScheduledExecutorService recoveryExecutor =
@@ -214,7 +215,7 @@ final class SourceClients implements AutoCloseable {
 
     private PinnedSession openSession(
             MongoClient client, Duration readTimeout, PinningServerSelector.Pin pin, @Nullable TimeoutLevel timeout) {
-        return new PinnedSession(client, readTimeout, settings.database(), pin, timeout, recovery);
+        return new PinnedSession(client, readTimeout, settings.database(), pin, timeout, recovery, sockets);
     }
 
     private void resolveSettings(@Nullable DnsClient dnsClient) {
@@ -264,6 +265,7 @@ final class SourceClients implements AutoCloseable {
                 .applyToServerSettings(server -> server.heartbeatFrequency(heartbeatInterval.toMillis(), MILLISECONDS))
                 .applyToServerSettings(
                         server -> server.addServerMonitorListener(reconnections.createListener(clientKey)))
+                .applyToConnectionPoolSettings(pool -> pool.addConnectionPoolListener(sockets))
                 .applyToClusterSettings(cluster -> cluster.serverSelector(candidates -> {
                     reconnections.inspectServers(clientKey, candidates);
                     return selector.select(candidates);
