@@ -7,7 +7,7 @@
   of the source is checked before and after it runs, because the driver reconnects by itself. A marker whose acknowledgement is lost or late still counts.
 - **Without peers.** A node that is alone must keep the streams' positions from expiring. Its reader records and writes its own barriers, which nobody waits for,
   but the spool serves nobody until the connection is verified.
-  Like a node that starts without a metadata quorum, it [marks its segments](bug-unverified-events-served-later.md) in a file. It deletes them unless that same connection is verified, so also after a crash or a failover meanwhile.
+  Like a node that starts without a metadata quorum, it [marks its segments](bug-unverified-events-served-later.md) in a file. It deletes them unless a connection to [that same database](bug-second-source-restart-deletes-spool.md) is verified.
 - **Tests.** `MarkerVotesTest`; `ProvisionalSpoolTest.servesProvisionalSegmentsOnlyOnceTheirConnectionIsVerified`; `SentinelServiceTest.writesNoStampToCopyAfterReconnection` and the five after it.
 - **Cost.** A marker's write, a round trip and a deletion per node at each start and failover of the source. After either, a node serves no stream from the source until
   most replicators, or a verified one, reach the source too. Needs feature level 5. A copy that most replicators reach cannot be detected.

@@ -15,5 +15,4 @@ The writer keeps no counter or offset from such a connection.
 **Tests.** `ProvisionalSpoolTest.servesEventsOfUndecidedConnectionOnlyIfSameGenerationIsVerified` and `deletesEventsOfUndecidedConnectionAfterRestart`;
 `SentinelUpdaterTest.ignoresCounterAndOffsetOfUnverifiedConnection`.
 
-**Cost.** None after an election whose first verification succeeds, and one reopened cursor otherwise. If the source fails over a second time, or the node restarts,
-before enough replicators answer, the reader must read the marked events again. If they have expired in the source and no other spool has them, the streams re-snapshot.
+**Cost.** None after an election whose first verification succeeds, and one reopened cursor otherwise. The deletion at every reconnection [caused re-snapshots](bug-second-source-restart-deletes-spool.md).

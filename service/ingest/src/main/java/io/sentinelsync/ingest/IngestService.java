@@ -150,7 +150,7 @@ public final class IngestService implements AutoCloseable {
         this.settings = settings;
         this.spoolSettings = spoolSettings;
         directory = new SpoolDirectory(settings.directory());
-        provisionalSegments = new ProvisionalSegments(directory, settings.directory());
+        provisionalSegments = new ProvisionalSegments(directory, settings.directory(), source);
         if (unconfirmedMetadata == null) {
             SpoolMethods.Registry registry = cluster.rpc()::register;
             // A read can wait in the spool while the reader reconnects.
@@ -195,6 +195,7 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
+    /** Generations never repeat, so the later read shows which connection the first result is about. */
     private boolean isGenerationVerified(long generation) {
         return sentinel.isConnectionVerified() && source.getConnectionGeneration() == generation;
     }
@@ -211,7 +212,9 @@ public final class IngestService implements AutoCloseable {
                 startProvisionalSpool(unconfirmedMetadata);
                 return;
             }
-            if (!resolveProvisionalSegments() && running == null) {
+            if (!resolveProvisionalSegments()
+                    && running == null
+                    && provisionalSegments.getRecordingGeneration().isEmpty()) {
                 return;
             }
             MetadataView metadata = cluster.metadata().getView();
@@ -246,16 +249,28 @@ public final class IngestService implements AutoCloseable {
         if (!provisionalSegments.isMarked()) {
             return true;
         }
-        // Generations never repeat, so the later read shows which connection this result is about.
-        boolean isVerified = sentinel.isConnectionVerified();
-        if (sentinel.findRefusal().isPresent() || !provisionalSegments.isRecordedIn(source.getConnectionGeneration())) {
+        boolean isKept = sentinel.findRefusal().isEmpty() && canKeepProvisionalSegments();
+        long markedGeneration = provisionalSegments.readMarkedGeneration();
+        if (!isKept) {
             // The events in memory and the reader's position come from the same connection.
             stopSpool();
             provisionalSegments.deleteSegments();
-        } else if (isVerified) {
+        } else if (isGenerationVerified(markedGeneration)) {
             provisionalSegments.removeMark();
+        } else {
+            return false;
         }
-        return !provisionalSegments.isMarked();
+        pool.execute(() -> provisionalSegments.deleteMarker(markedGeneration));
+        return true;
+    }
+
+    /** While the source does not answer, the segments stay only if that delays neither the spool's start nor its replies. */
+    private boolean canKeepProvisionalSegments() {
+        try {
+            return provisionalSegments.tryTransferMark(source.getConnectionGeneration());
+        } catch (ServiceException e) {
+            return running != null && !sentinel.isConnectionVerified();
+        }
     }
 
     /** A spool without streams would purge every segment, so it does not start. */

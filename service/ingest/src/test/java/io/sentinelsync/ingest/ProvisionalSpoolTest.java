@@ -38,9 +38,11 @@ import io.sentinelsync.source.SourceException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +64,9 @@ class ProvisionalSpoolTest {
 
     /** The source has the sentinel events from counter 1 to this one. With 0, it is unavailable. */
     private volatile long lastSourceCounter;
+
+    /** The markers of the database that the connection leads to. */
+    private volatile Map<Object, Object> markers = new ConcurrentHashMap<>();
 
     private volatile long lastRecordedCounter;
     private Optional<ServiceException> refusal = Optional.empty();
@@ -206,6 +211,45 @@ class ProvisionalSpoolTest {
         assertThat(new Spool(directory).getLastCounter()).isEqualTo(30);
     }
 
+    @Test
+    void keepsUnverifiedEventsAcrossReconnectionsToSameDatabase() {
+        IngestService service = recordUnverifiedEvents();
+        try (service) {
+            List<Long> recordedIds = waitForUnverifiedSegment();
+            connectionGeneration = 3;
+            recordEventsUpTo(50);
+            assertThatThrownBy(this::fetchLastServedCounter)
+                    .matches(failure -> ServiceException.hasCode(failure, SpoolError.SPOOL_UNAVAILABLE));
+
+            connectionGeneration = 4;
+            isConnectionVerified = true;
+
+            await().atMost(TIMEOUT).ignoreExceptions().until(() -> fetchLastServedCounter() == 50);
+            assertThat(directory.listSegments()).containsAll(recordedIds);
+            await().atMost(TIMEOUT).until(markers::isEmpty);
+        }
+    }
+
+    @Test
+    void deletesUnverifiedEventsAfterReconnectionToAnotherDatabase() {
+        IngestService service = recordUnverifiedEvents();
+        try (service) {
+            markers = new ConcurrentHashMap<>();
+            connectionGeneration = 3;
+            recordEventsUpTo(35);
+            isConnectionVerified = true;
+
+            await().atMost(TIMEOUT).ignoreExceptions().until(() -> fetchLastServedCounter() >= 35);
+            assertThat(fetchLastServedCounter()).isEqualTo(35);
+        }
+    }
+
+    /** Returns the IDs of the initial, the verified and the unverified segment. */
+    private List<Long> waitForUnverifiedSegment() {
+        return await().atMost(TIMEOUT)
+                .until(directory::listSegments, ids -> ids.size() >= initialSegmentIds.size() + 2);
+    }
+
     /** Records up to counter 30 in the verified generation 1, and up to 40 in the unverified generation 2. */
     private IngestService recordUnverifiedEvents() {
         addStream();
@@ -234,7 +278,7 @@ class ProvisionalSpoolTest {
 
     private ChangeCursor openCursor(ResumeToken token) {
         return new ChangeCursor() {
-            private long deliveredCounter = LongStream.rangeClosed(1, 40)
+            private long deliveredCounter = LongStream.rangeClosed(1, 50)
                     .filter(counter -> createEvent(counter).token().equals(token))
                     .findFirst()
                     .orElseThrow();
@@ -282,9 +326,13 @@ class ProvisionalSpoolTest {
             if (lastSourceCounter == 0) {
                 throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The test has no source.");
             }
-            return method.getName().equals("openSharedCursor")
-                    ? openCursor((ResumeToken) arguments[3])
-                    : createEvent(lastSourceCounter).document();
+            return switch (method.getName()) {
+                case "openSharedCursor" -> openCursor((ResumeToken) arguments[3]);
+                case "writeMarker" -> markers.put(arguments[0], arguments[1]);
+                case "hasMarker" -> arguments[1].equals(markers.get(arguments[0]));
+                case "deleteMarker" -> markers.remove(arguments[0]);
+                default -> createEvent(lastSourceCounter).document();
+            };
         });
         return new IngestService(
                 new ClusterClient(NODE_ID, nodeRpc, metadata, nodeId -> true),

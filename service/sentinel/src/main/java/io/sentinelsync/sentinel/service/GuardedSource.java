@@ -50,7 +50,8 @@ final class GuardedSource {
             case "close", "getConnectionGeneration", "equals", "hashCode", "toString" -> () -> {};
             // These return no data, and checkSource must be able to report why no marker can be written.
             case "hasAdvanced", "listMembers", "getClockOffset", "checkSource" -> guard::throwIfRefused;
-            case "readSentinel", "openSharedCursor" -> guard::checkReaderAccess;
+            case "readSentinel", "openSharedCursor", "writeMarker", "hasMarker", "deleteMarker" ->
+                guard::checkReaderAccess;
             default -> defaultCheck;
         };
     }
