@@ -9,7 +9,7 @@ with a row that only the copy had. A false `SENTINEL_DAMAGED` and a re-snapshot 
 the offset of its barriers in the copy, so the original looked restored.
 
 **Fix.** `ProvisionalSegments` now marks what a running spool records through an unverified connection too. The reader reopens its cursor first, so that no segment
-has events of both kinds. Unless that same connection is verified, the spool deletes the marked segments and restarts from the earlier ones.
+has events of both kinds. Unless a connection to that same database is verified, the spool deletes the marked segments and restarts from the earlier ones.
 The writer keeps no counter or offset from such a connection.
 
 **Tests.** `ProvisionalSpoolTest.servesEventsOfUndecidedConnectionOnlyIfSameGenerationIsVerified` and `deletesEventsOfUndecidedConnectionAfterRestart`;

@@ -35,6 +35,9 @@ final class SentinelCollection {
 
     private final SourceClients clients;
 
+    /** Other writes keep the base timeout: they take effect without an acknowledgement, and confirmations wait behind them. */
+    private final TimeoutLevel latestReadTimeout;
+
     /** One ID per process, so that calls which fail before the deletion leave at most one document. */
     private final String readMarkerId = "temporary-read-" + UUID.randomUUID();
 
@@ -43,6 +46,7 @@ final class SentinelCollection {
 
     SentinelCollection(SourceClients clients) {
         this.clients = clients;
+        latestReadTimeout = new TimeoutLevel(clients.getBaseTimeout(), 0);
     }
 
     static @Nullable Bytes readSentinel(PinnedSession session) {
@@ -110,10 +114,13 @@ final class SentinelCollection {
 
     @Nullable
     Bytes readLatestSentinel() {
-        try (PinnedSession session = openSession()) {
+        try (PinnedSession session =
+                clients.openSlowWriteSession(server -> server.equals(lastServer), latestReadTimeout)) {
             writeMarker(session, readMarkerId, ThreadLocalRandom.current().nextLong());
             deleteMarker(session, readMarkerId);
-            return readSentinel(session);
+            Bytes sentinel = readSentinel(session);
+            latestReadTimeout.recordOnlyQuery(System.nanoTime());
+            return sentinel;
         }
     }
 

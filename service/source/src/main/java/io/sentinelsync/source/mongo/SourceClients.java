@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -112,6 +113,19 @@ final class SourceClients implements AutoCloseable {
         PinningServerSelector.Pin pin = selector.createPin(preference);
         pin.setConnectionCheck(acceptsConnection);
         return openSession(requireResolved(writeClient), getBaseTimeout(), pin, null);
+    }
+
+    /** Like {@link #openWriteSession}, with a timeout that can grow. Blocks. */
+    PinnedSession openSlowWriteSession(Predicate<ServerAddress> preference, TimeoutLevel timeout) {
+        if (timeout.getTimeout().equals(getBaseTimeout())) {
+            return openSession(requireResolved(writeClient), getBaseTimeout(), selector.createPin(preference), timeout);
+        }
+        // Another client can take another member for the primary, and a frozen server must fail within the base
+        // timeout.
+        try (PinnedSession session = openWriteSession(preference)) {
+            SentinelCollection.readSentinel(session);
+            return openBoundSession(requireNonNull(session.getServer()), timeout);
+        }
     }
 
     /** Identifies the source again, because it can be sharded or replaced while the service runs. */

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SentinelCollectionIT extends MongoSourceFixture {
     @ParameterizedTest
@@ -161,9 +160,6 @@ class SentinelCollectionIT extends MongoSourceFixture {
 
     /** The writer needs this read to report a sentinel that its bump does not match. */
     @Test
-    @ExpectedToFail(
-            value = "The timeout of a write never grows; see journal/bug-slow-majority-delays-repair.md",
-            withExceptions = AssertionError.class)
     void readsLatestSentinelWhileWritesExceedOperationTimeout() {
         source.replaceSentinel(null, createSentinel(1, 1));
         Bytes expectedSentinel = source.readSentinel();
