@@ -391,7 +391,7 @@ public final class RuleSetActor {
                             applyRouting(metadata);
                             long minimumCheckpointId =
                                     Math.max(bound.checkpointId(), origin.computeDeletedStreamBound(metadata));
-                            router.admitSession(session, minimumCheckpointId, bound.heads());
+                            router.admitSession(session, origin, minimumCheckpointId, bound.heads());
                             recentUsers.put(session.getUserKey(), session.getRequestContext());
                             // The bound was read after the connect, so a lagging feed cannot cause this condition.
                             if (origin.highestOpId() > minimumCheckpointId && !session.isClosed()) {

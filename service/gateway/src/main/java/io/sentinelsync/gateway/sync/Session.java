@@ -45,6 +45,8 @@ public final class Session {
     private @Nullable StreamView awaitedView;
     /** The view to which this session may move, because its stream has committed that request. */
     private @Nullable StreamView nextView;
+    /** Set if the client connected with another stream's data, so that even its first view needs a cutover request. */
+    private boolean needsInitialCutover;
 
     private @Nullable CheckpointTransfer transfer;
     private UserInspection.@Nullable Connection finalDescription;
@@ -182,10 +184,11 @@ public final class Session {
     }
 
     /** Starts serving from {@code firstView}, at a checkpoint of at least {@code firstCheckpointId}. */
-    void startSync(StreamView firstView, long firstCheckpointId) {
+    void startSync(StreamView firstView, long firstCheckpointId, boolean needsCutover) {
         if (state == SessionState.CONNECTING) {
             state = SessionState.WAITING_FOR_CHECKPOINT;
             minimumCheckpointId = firstCheckpointId;
+            needsInitialCutover = needsCutover;
             switchView(firstView);
             actor.getScheduler().scheduleSession(this);
         }
@@ -203,7 +206,7 @@ public final class Session {
             firstWriteCheckpointId = checkpointId;
             requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
         }
-        if (nextView == view && answeredCheckpointId == 0) {
+        if (nextView == view && answeredCheckpointId == 0 && !needsInitialCutover) {
             requireNonNull(view).schedulePaced(this);
         } else {
             actor.getScheduler().scheduleSession(this);
@@ -339,9 +342,11 @@ public final class Session {
                 switchView(routedView);
             }
         }
+        needsInitialCutover &= routedView != nextView;
         nextView = null;
-        setAwaitedView(routedView != view || firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID ? routedView : null);
-        return routedView == view;
+        boolean isServed = routedView == view && !needsInitialCutover;
+        setAwaitedView(!isServed || firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID ? routedView : null);
+        return isServed;
     }
 
     private void setAwaitedView(@Nullable StreamView newView) {

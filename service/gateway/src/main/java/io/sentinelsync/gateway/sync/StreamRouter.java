@@ -21,7 +21,8 @@ import java.util.Map;
  * <p>A connected client moves only after the new stream has committed a cutover request that was sent after the routing
  * change. Without that wait, a stream that is stalled, or has not noticed a restore of the source, could complete a
  * high checkpoint that lacks a write which the other stream has confirmed. Meanwhile the client receives nothing,
- * because the rules of its previous stream no longer apply to it.
+ * because the rules of its previous stream no longer apply to it. A client that connects with another stream's buckets
+ * waits in the same way.
  */
 final class StreamRouter {
     /** How long a connect or a checkpoint request waits for a stream to which its user is not routed. */
@@ -107,7 +108,7 @@ final class StreamRouter {
      * @param minimumCheckpointId the result of {@link AdmissionBounds}
      * @param heads the heads from which it was computed
      */
-    void admitSession(Session session, long minimumCheckpointId, Map<StreamId, StreamHead> heads) {
+    void admitSession(Session session, ClientOrigin origin, long minimumCheckpointId, Map<StreamId, StreamHead> heads) {
         StreamView routedView = getRoutedView(session);
         StreamHead routedHead = heads.getOrDefault(routedView.getStreamId(), routedView.getHead());
         checkAccess(session, routedView, routedHead.rules().published());
@@ -115,7 +116,20 @@ final class StreamRouter {
             // An idle stream would otherwise pass the minimum only at its next keepalive.
             cutoverRequests.scheduleRequest();
         }
-        session.startSync(routedView, minimumCheckpointId);
+        session.startSync(routedView, minimumCheckpointId, needsCutover(origin, routedView));
+    }
+
+    /**
+     * A high checkpoint ID does not show that the stream has noticed a rename without events. A committed request does,
+     * because a catalog check follows its bump. A deleted stream has confirmed nothing above the rule set's lower bound, so
+     * any request from that ID on suffices for its clients.
+     */
+    private boolean needsCutover(ClientOrigin origin, StreamView routedView) {
+        return origin.streamIds().stream()
+                .map(StreamId::parse)
+                .filter(streamId -> !streamId.equals(routedView.getStreamId()))
+                .anyMatch(streamId -> views.containsKey(streamId)
+                        || routedView.getLastRequestCheckpointId() < routing.checkpointLowerBound());
     }
 
     /** Throws TOKEN_AUDIENCE_MISMATCH unless both the rule set and {@code revision} of {@code view} accept the session's token. */

@@ -64,6 +64,7 @@ final class StreamView implements BucketListener {
     private final BucketFeed feed;
     private StreamHead head = StreamHead.INITIAL;
     private @Nullable StreamRecord streamRecord;
+    private long lastRequestCheckpointId;
     private boolean hasHead;
     private boolean isClosed;
     private boolean isSendScheduled;
@@ -100,6 +101,11 @@ final class StreamView implements BucketListener {
 
     StreamHead getHead() {
         return head;
+    }
+
+    /** Returns the checkpoint ID of the last request that the feed has delivered, or 0. */
+    long getLastRequestCheckpointId() {
+        return lastRequestCheckpointId;
     }
 
     int getBucketCount() {
@@ -199,6 +205,10 @@ final class StreamView implements BucketListener {
         if (isClosed) {
             return;
         }
+        if (newHead.position().index() < head.position().index()) {
+            // The log has lost entries, which can include the one with that request.
+            lastRequestCheckpointId = 0;
+        }
         head = newHead;
         hasHead = true;
         retention.clear();
@@ -252,6 +262,9 @@ final class StreamView implements BucketListener {
         }
         if (head.checkpointId() > previousHead.checkpointId()) {
             publishCheckpoint();
+        }
+        for (ObservedRequest request : entry.requests()) {
+            lastRequestCheckpointId = request.checkpointId();
         }
         listener.onRequests(this, entry.requests());
         if (head.state() != previousHead.state()) {

@@ -125,6 +125,11 @@ class MigrationTest {
         simulation.deliverMessages();
         assertThat(ana.receivedWrites).hasSize(1);
         commitEvents(newStream);
+        assertThat(ana.receivedWrites)
+                .as("writes before the cutover request is committed")
+                .hasSize(1);
+        cluster.bumpSentinel();
+        commitEvents(newStream);
 
         assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
     }

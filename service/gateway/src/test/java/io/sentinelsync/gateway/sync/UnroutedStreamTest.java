@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All users are routed to the new stream, and the old one is kept for a rollback. */
 class UnroutedStreamTest {
@@ -150,9 +149,6 @@ class UnroutedStreamTest {
 
     /** On DocumentDB, a checkpoint can lack confirmed rows until the catalog check that precedes the commit of a request. */
     @Test
-    @ExpectedToFail(
-            value = "Admission requires only a checkpoint ID; see journal/bug-reconnect-skips-catalog-check.md",
-            withExceptions = AssertionError.class)
     void withholdsOtherStreamFromReconnectingClientUntilItCommitsRequest() {
         assertRollbackAwaitsCommittedRequest(true);
     }
@@ -160,6 +156,48 @@ class UnroutedStreamTest {
     @Test
     void withholdsOtherStreamFromConnectedClientUntilItCommitsRequest() {
         assertRollbackAwaitsCommittedRequest(false);
+    }
+
+    @Test
+    void withholdsRemainingStreamFromClientOfDeletedStreamUntilItCommitsRequest() {
+        SimulatedClient ana = confirmEditAndDeleteNewStream();
+        ana.connectTo(simulation.actors.get(1));
+        simulation.deliverMessages();
+        cluster.bumpSentinel();
+
+        oldStream.consumeEventsBeforeRequests(() -> {
+            simulation.deliverMessages();
+            assertThat(ana.client.getStreamId()).isEqualTo(newStream.getId());
+        });
+
+        publishOn(oldStream);
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+    }
+
+    @Test
+    void servesClientOfDeletedStreamDuringResnapshotIfRequestWasCommittedAboveLowerBound() {
+        SimulatedClient ana = confirmEditAndDeleteNewStream();
+        simulation.requestCheckpoint("ben");
+        publishOn(oldStream);
+        injectFault(oldStream, Fault.RESNAPSHOT);
+
+        ana.connectTo(simulation.actors.get(0));
+        simulation.deliverMessages();
+
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+    }
+
+    private SimulatedClient confirmEditAndDeleteNewStream() {
+        SimulatedClient ana = simulation.connectClient("ana");
+        simulation.source.writeDocument("jobs", "1", "ana", "closed");
+        simulation.requestCheckpoint("ana");
+        simulation.publishCheckpoint();
+        long finalCheckpointId = publishOn(newStream);
+        ana.disconnect();
+        newStream.sealLog();
+        cluster.routeToStream(oldStream, finalCheckpointId);
+        simulation.deliverMessages();
+        return ana;
     }
 
     private void assertRollbackAwaitsCommittedRequest(boolean isReconnecting) {
