@@ -3,7 +3,10 @@ package io.sentinelsync.control.migration;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.rules.plan.CollectionPattern;
 import io.sentinelsync.rules.plan.Plan.BucketSource;
+import io.sentinelsync.rules.plan.Plan.Grant;
+import io.sentinelsync.rules.plan.Resolver.LookupStep;
 import io.sentinelsync.rules.plan.RowQuery;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.Collections;
@@ -31,6 +34,29 @@ final class RowLosses {
         boolean hasCountsByPrefix() {
             return rowCounts.keySet().stream().noneMatch(OutputTable::lookup)
                     || rules.getPlan().sources().stream().anyMatch(source -> getRowCount(source) > 0);
+        }
+
+        /** Returns the client tables whose buckets {@code lookup} selects. */
+        Stream<CollectionPattern> streamDependentTables(BucketSource lookup) {
+            Set<String> prefixes = rules.getPlan().definitions().stream()
+                    .flatMap(definition -> definition.grants().stream())
+                    .filter(grant -> grant.resolver().steps().stream()
+                            .anyMatch(step -> step instanceof LookupStep lookupStep
+                                    && lookupStep.prefix().equals(lookup.prefix())))
+                    .map(Grant::prefix)
+                    .collect(Collectors.toSet());
+            return rules.getPlan().sources().stream()
+                    .filter(source -> prefixes.contains(source.prefix()))
+                    .map(source -> source.query().getTablePattern());
+        }
+
+        /** Returns false if this version still has the client table {@code table} and selects it without {@code lookup}. */
+        boolean mayReplaceLookupOf(CollectionPattern table, BucketSource lookup) {
+            return streamDependentTables(lookup).anyMatch(table::equals)
+                    || rules.getPlan().sources().stream()
+                            .map(BucketSource::query)
+                            .noneMatch(query -> query.projection() != null
+                                    && query.getTablePattern().equals(table));
         }
 
         /** Returns the lookups that {@code other} lacks, in rising order of their rows. */
@@ -77,7 +103,11 @@ final class RowLosses {
                         removed.getValue().stream().map(serving::getRowCount).toList(),
                         added.stream()
                                 .filter(lookup -> lookup.query().collections().equals(removed.getKey())
-                                        || candidate.getRowCount(lookup) == 0)
+                                        || (candidate.getRowCount(lookup) == 0
+                                                && removed.getValue().stream()
+                                                        .flatMap(serving::streamDependentTables)
+                                                        .anyMatch(
+                                                                table -> candidate.mayReplaceLookupOf(table, lookup))))
                                 .map(candidate::getRowCount)
                                 .toList())
                         .stream())

@@ -53,6 +53,16 @@ class RowLossesTest {
                 .hasSize(reasonCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"jobs, notes, 0", "jobs, jobs, 1", "tasks, notes, 1"})
+    void pairsEmptyLookupOfAnotherCollectionByClientTable(String firstTable, String secondTable, int reasonCount) {
+        RowLosses.Version serving = evaluateQueries(formatQuery("jobs", "crews WHERE supervisor"));
+        RowLosses.Version candidate = evaluateQueries(
+                formatQuery(firstTable, "crews WHERE deputy") + ", " + formatQuery(secondTable, "guests WHERE guest"));
+
+        assertThat(RowLosses.describeLosses(serving, candidate)).hasSize(reasonCount);
+    }
+
     @Test
     void comparesNoSingleLookupsIfAnEarlierReleaseHasCounted() {
         var candidate = new RowLosses.Version(
@@ -64,10 +74,18 @@ class RowLossesTest {
 
     /** Every one of ten crews has a technician, a supervisor and a deputy, and one has an auditor. */
     private static RowLosses.Version evaluateLookups(String lookups) {
-        String queries = Splitter.on(", ")
+        return evaluateQueries(Splitter.on(", ")
                 .splitToStream(lookups + ", crews WHERE technician")
-                .map("'SELECT _id AS id FROM jobs WHERE crew IN (SELECT _id FROM %s = auth.user_id())'"::formatted)
-                .collect(Collectors.joining(", "));
+                .map(lookup -> formatQuery("jobs", lookup))
+                .collect(Collectors.joining(", ")));
+    }
+
+    private static String formatQuery(String table, String lookup) {
+        return "'SELECT _id AS id FROM %s WHERE crew IN (SELECT _id FROM %s = auth.user_id())'"
+                .formatted(table, lookup);
+    }
+
+    private static RowLosses.Version evaluateQueries(String queries) {
         CompiledRules rules = RulesCompiler.compileRules(
                 "{config: {edition: 3}, streams: {s: {queries: [%s]}}}".formatted(queries), "rules.yaml", "app");
         Map<OutputTable, Long> counts = new HashMap<>();
