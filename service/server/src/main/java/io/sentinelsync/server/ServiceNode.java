@@ -197,7 +197,7 @@ public final class ServiceNode implements AutoCloseable {
                 new RuleSets(
                         metadata,
                         events,
-                        userSampler::sampleUsers,
+                        userSampler::sampleConnectedOrRecentUsers,
                         new SourceDeploymentPlanner(
                                 cluster,
                                 source,

@@ -181,13 +181,26 @@ class MistypedCommandIT {
 
     @Test
     void holdsRulesWithMisspelledClaimAfterLastClientHasDisconnected() throws IOException {
-        deployAndConnect("offline").close();
-        await().atMost(Duration.ofMinutes(1))
-                .until(() -> cluster.getAdmin().getStatus().path("nodes").findValues("connectionCount").stream()
-                        .allMatch(count -> count.asInt() == 0));
+        deployAndDisconnect("offline");
         String deploy = formatDeploy("offline", RULES.replace("'technician'", "'technican'"));
 
         assertThat(runFailingOnCluster(deploy)).contains("DEPLOYMENT_HELD", "Of 1 sampled users");
+    }
+
+    @Test
+    void holdsMisspelledAudienceAfterLastClientHasDisconnected() throws IOException {
+        deployAndDisconnect("night");
+
+        assertThat(runFailingOnCluster(formatDeploy("night", RULES) + " --audience nihgt"))
+                .contains("DEPLOYMENT_HELD", "refuse 1 of 1 sampled users");
+        runOnCluster("rules migrate abort --rule-set night");
+    }
+
+    private void deployAndDisconnect(String ruleSet) throws IOException {
+        deployAndConnect(ruleSet).close();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.getAdmin().getStatus().path("nodes").findValues("connectionCount").stream()
+                        .allMatch(count -> count.asInt() == 0));
     }
 
     @Test

@@ -59,17 +59,13 @@ public final class UserSampler {
                                 : gateway.sampleRecentUsers(ruleSet).thenApply(Sample::new));
     }
 
-    /** Like {@link #sampleUsers}, but returns the users who connected last if none is connected. */
-    List<RequestContext> sampleConnectedOrRecentUsers(String ruleSet) {
-        List<RequestContext> users = sampleUsers(ruleSet);
+    /** Returns connected users, or the users who connected last if none is connected. */
+    public List<RequestContext> sampleConnectedOrRecentUsers(String ruleSet) {
+        List<RequestContext> users = collectSample(SAMPLE_USERS, FeatureLevel.LEVEL_3, ruleSet);
         return users.isEmpty() ? collectSample(SAMPLE_RECENT_USERS, FeatureLevel.LEVEL_5, ruleSet) : users;
     }
 
     /** Blocks. Throws if the sample is empty and a live gateway did not answer, because that one can have users. */
-    public List<RequestContext> sampleUsers(String ruleSet) {
-        return collectSample(SAMPLE_USERS, FeatureLevel.LEVEL_3, ruleSet);
-    }
-
     private List<RequestContext> collectSample(RpcMethod<String, Sample> method, FeatureLevel level, String ruleSet) {
         List<NodeRecord> gateways = cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                 .filter(node -> node.hasRole(Role.GATEWAY)
