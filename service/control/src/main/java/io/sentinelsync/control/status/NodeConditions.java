@@ -20,6 +20,7 @@ import java.util.Set;
 /** Derives the conditions of one node from its report. */
 final class NodeConditions {
     private static final Duration CERTIFICATE_NOTICE_PERIOD = Duration.ofDays(14);
+    private static final Duration DISK_WRITE_TIMEOUT = Duration.ofSeconds(10);
 
     /** Single users exceed a limit through their own data. This many on one node point to the rules or the node. */
     private static final int MIN_CRITICAL_USER_COUNT = 10;
@@ -97,7 +98,13 @@ final class NodeConditions {
         if (!peers.isEmpty()) {
             addCondition(WARNING, Code.PEER_UNREACHABLE, "cannot reach %s, which are running.".formatted(peers));
         }
-        if (report.recoveringLogCount() > 0) {
+        if (report.diskBlockedSeconds() >= DISK_WRITE_TIMEOUT.toSeconds()) {
+            addCondition(
+                    WARNING,
+                    Code.NODE_RECOVERING,
+                    "cannot append to its logs, because a write to its data disk has blocked for %d s. Stop no other node. Remedy: repair the disk, or stop this node so that it is replaced."
+                            .formatted(report.diskBlockedSeconds()));
+        } else if (report.recoveringLogCount() > 0) {
             addCondition(
                     WARNING,
                     Code.NODE_RECOVERING,

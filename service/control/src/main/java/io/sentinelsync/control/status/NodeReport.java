@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param gateway null without that role
  * @param sourceRefusal why the node does not use the source, or null
  * @param unreachablePeers the nodes that do not answer this node's heartbeats
+ * @param diskBlockedSeconds for how long a test write to the data disk has blocked
  */
 public record NodeReport(
         boolean ready,
@@ -28,7 +29,8 @@ public record NodeReport(
         int minFreeDiskPercent,
         @Nullable String adminUrl,
         List<NodeId> unreachablePeers,
-        List<CertificateExpiry> certificates) {
+        List<CertificateExpiry> certificates,
+        long diskBlockedSeconds) {
     public NodeReport {
         unreachablePeers = requireNonNullElse(unreachablePeers, List.of());
         certificates = requireNonNullElse(certificates, List.of());

@@ -48,6 +48,7 @@ public final class NodeReporter implements AutoCloseable {
     private final @Nullable GatewayService gateway;
     private final SentinelStatus sentinel;
     private final ScheduledFuture<?> timer;
+    private final DiskProbe diskProbe;
     private volatile boolean hasCaughtUp;
 
     public NodeReporter(
@@ -61,6 +62,7 @@ public final class NodeReporter implements AutoCloseable {
         this.raftHost = raftHost;
         this.gateway = gateway;
         this.sentinel = sentinel;
+        diskProbe = new DiskProbe(profile.dataDirectory());
         Rpc rpc = cluster.rpc();
         rpc.register(GET_REPORT, unused -> CompletableFuture.supplyAsync(() -> createReport(profile)));
         var load = new LoadRecorder(meters, sentinel::getBumpCount);
@@ -111,6 +113,7 @@ public final class NodeReporter implements AutoCloseable {
     @Override
     public void close() {
         timer.cancel(false);
+        diskProbe.close();
     }
 
     private NodeReport createReport(NodeProfile profile) {
@@ -133,7 +136,8 @@ public final class NodeReporter implements AutoCloseable {
                         .map(NodeRecord::id)
                         .filter(nodeId -> !cluster.liveness().isAlive(nodeId))
                         .toList(),
-                profile.certificates());
+                profile.certificates(),
+                diskProbe.getBlockedSeconds());
     }
 
     private int countRecoveringLogs() {

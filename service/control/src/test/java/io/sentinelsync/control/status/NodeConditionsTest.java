@@ -34,6 +34,16 @@ class NodeConditionsTest {
     }
 
     @Test
+    void reportsDiskWhoseWriteHasBlockedForTenSeconds() {
+        assertThat(listConditions("ready", Map.of("diskBlockedSeconds", 9))).isEmpty();
+        assertThat(listConditions("ready", Map.of("diskBlockedSeconds", 10)))
+                .singleElement()
+                .asString()
+                .startsWith("WARNING NODE_RECOVERING")
+                .contains("data disk", "10 s");
+    }
+
+    @Test
     void reportsGatewayThatIsNotReadyUnlessOperatorDrainedIt() {
         assertThat(listConditions(NodeView.STARTING, describeGateway(false)))
                 .singleElement()
