@@ -17,7 +17,7 @@ final class ReadThrottle {
     private static final int MAX_DOCUMENT_COUNT = 8192;
     private static final int MAX_KNOWN_COLLECTIONS = 1024;
 
-    /** A slow source, or a filter that skips many documents, gets smaller reads, down to the minimum count. */
+    /** A read may take this much longer than the fastest. A slow source, or a filter that skips many documents, gets smaller reads. */
     private static final long TARGET_READ_NANOS = MILLISECONDS.toNanos(500);
 
     private static final int MIN_TIMED_DOCUMENT_COUNT = 32;
@@ -34,8 +34,12 @@ final class ReadThrottle {
             double nanosPerByte,
             long startNanos) {}
 
-    /** The number of documents that suited the last read of a collection, which served {@code streamCount} streams. */
-    private record ReadSize(long documentCount, int streamCount) {}
+    /**
+     * The number of documents that suited the last read of a collection, which served {@code streamCount} streams.
+     *
+     * @param minLatencyNanos the shortest duration since the last read of the minimum count, which no smaller read avoids; 0 if unknown
+     */
+    private record ReadSize(long documentCount, int streamCount, long minLatencyNanos) {}
 
     private final WorkerLimits limits;
     private final BackgroundBudget budget;
@@ -86,7 +90,7 @@ final class ReadThrottle {
         nextReadNanos += (long) (chunkBytes * nanosPerByte);
         ReadSize size = readSizes.getOrDefault(
                 collection,
-                new ReadSize(Math.min(FIRST_DOCUMENT_COUNT, chunkBytes / EncodedChunk.OBJECT_OVERHEAD_BYTES), 1));
+                new ReadSize(Math.min(FIRST_DOCUMENT_COUNT, chunkBytes / EncodedChunk.OBJECT_OVERHEAD_BYTES), 1, 0));
         // Each further stream can select every document.
         long count = size.documentCount() * size.streamCount() / Math.max(streamCount, size.streamCount());
         int documentCount = (int) Longs.constrainToRange(count, 1, Math.min(maxDocumentCount, MAX_DOCUMENT_COUNT));
@@ -102,19 +106,25 @@ final class ReadThrottle {
     void recordSize(Permit permit, int documentCount, long sourceBytes, long rowBytes, long replyNanos) {
         lastReadBytes = Math.max(sourceBytes, rowBytes);
         nextReadNanos += (long) ((sourceBytes - permit.chunkBytes()) * permit.nanosPerByte());
-        long countInTime = permit.documentCount() * TARGET_READ_NANOS / Math.max(1, replyNanos - permit.startNanos());
+        ReadSize previous = readSizes.get(permit.collection());
+        long minLatencyNanos = previous == null || documentCount == 0 ? 0 : previous.minLatencyNanos();
+        long latencyNanos = Math.max(1, replyNanos - permit.startNanos());
+        long countInTime = permit.documentCount() * (minLatencyNanos + TARGET_READ_NANOS) / latencyNanos;
         long count = Math.max(MIN_TIMED_DOCUMENT_COUNT, countInTime);
         if (documentCount > 0) {
             long documentBytes =
                     Math.max(sourceBytes, rowBytes / 2) / documentCount + EncodedChunk.OBJECT_OVERHEAD_BYTES;
             count = Math.min(count, permit.chunkBytes() / documentBytes);
+            minLatencyNanos = minLatencyNanos == 0 || permit.documentCount() <= MIN_TIMED_DOCUMENT_COUNT
+                    ? latencyNanos
+                    : Math.min(minLatencyNanos, latencyNanos);
         } else {
             count = Math.min(count, permit.documentCount());
         }
         if (readSizes.size() >= MAX_KNOWN_COLLECTIONS) {
             readSizes.clear();
         }
-        readSizes.put(permit.collection(), new ReadSize(count, permit.streamCount()));
+        readSizes.put(permit.collection(), new ReadSize(count, permit.streamCount(), minLatencyNanos));
     }
 
     void finishRead() {

@@ -79,4 +79,31 @@ class ReadThrottleTest {
         assertThat(count).isEqualTo(64 / streamCount);
         assertThat(next.documentCount()).isEqualTo(expectedCount);
     }
+
+    @ParameterizedTest
+    @CsvSource({"0, 450", "0, 1000", "3, 600"})
+    void reachesChunkSizeDespiteFixedLatency(int fastReadCount, long latencyMillis) {
+        runReads(fastReadCount, 1, 0);
+
+        assertThat(runReads(fastReadCount == 0 ? 15 : 40, latencyMillis, 0)).isEqualTo(1024);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 5, 164", "600, 5, 164", "0, 100, 37"})
+    void limitsReadWhoseDurationGrowsWithDocumentCount(long latencyMillis, long millisPerDocument, int maxCount) {
+        assertThat(runReads(1000, latencyMillis, millisPerDocument)).isBetween(32, maxCount);
+    }
+
+    /** Returns the document count of the last read. */
+    private int runReads(int readCount, long latencyMillis, long millisPerDocument) {
+        int count = 0;
+        for (int index = 0; index < readCount; index++) {
+            ReadThrottle.Permit permit = throttle.startRead("orders", 1, 100_000, false, 1, 0);
+            count = permit.documentCount();
+            throttle.recordSize(
+                    permit, count, count * 3840L, 0, MILLISECONDS.toNanos(latencyMillis + count * millisPerDocument));
+            throttle.finishRead();
+        }
+        return count;
+    }
 }
