@@ -9,7 +9,7 @@ Found by an independent model tester.
 **Fix.** The exemption is removed. Exact counts would not be sound either: before the first listing, a rename can replace the inserted documents with others that have the same keys.
 
 Without the exemption, a load in key order that was faster than the scan stopped all confirmations until it ended. So the leader asks its own node's worker for the *tail*,
-the range after the source's last key (`ChunkRequest.prefersTail`). That key is only a hint at which to split: the tail is an ordinary chunk. Snapshots do not read the tail early.
+the range after the source's last key (`ChunkRequest.prefersTail`). That key is only a hint at which to split: the tail is an ordinary chunk. Snapshots [read it too](bug-snapshot-follows-inserts.md).
 
 **Tests.** `UnreportedChangeTest.answersDuringLoadThatIsFasterThanScan`, and `UnreportedChangeTest.answersAfterRenameIntoRulesAndBulkLoad`. The latter replaces `answersDuringScanOfBulkLoad`, which required the exemption.
 

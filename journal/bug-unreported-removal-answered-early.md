@@ -19,7 +19,6 @@ its data changed. The gateway now repeats the checkpoint (`AdmissionTest.repeats
 **What remains.**
 
 - A reference key that the application inserts again between the bump and the check hides the truncation from that one check.
-- A scan that overlaps a truncation can choose a later key as the reference key. The periodic probe still finds the older ones.
 - An exemption for bulk loads was unsound and [is removed](bug-bulk-load-exemption-answered-early.md).
 
 **Tests.** `UnreportedChangeTest`.

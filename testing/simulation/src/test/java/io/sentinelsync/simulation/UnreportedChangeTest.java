@@ -15,7 +15,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request follows a change for which the source has no event. Its answer must include that change (P3). */
 @ParameterizedClass(name = "seed={0}")
@@ -103,6 +105,28 @@ class UnreportedChangeTest extends ScenarioTestBase {
 
         assertThat(stream.checker.isAnswered(nonce)).isTrue();
         assertConvergesWithoutResnapshot();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesResnapshotDuringLoadThatIsFasterThanScan(boolean hasSilentChanges) {
+        source.hasSilentChanges = hasSilentChanges;
+        // Stale reads would halve the scan's rate, and the model has too few keys for a longer load.
+        source.maxReadLagCommits = 0;
+        putParts(0, 5);
+        assertConvergesWithoutResnapshot();
+        // The worker reads 5 documents per second at most, and the load adds 10.
+        simulation.workers.forEach(worker -> worker.chunkTransform = UnreportedChangeTest::keepFirstDocument);
+        simulation.chunkDelay = Duration.ofMillis(200);
+        for (int id = 5; id < ModelSource.MAX_DOCUMENT_COUNT; id++) {
+            int startId = id;
+            loop.scheduleTask(Duration.ofMillis(100L * (id - 5)), () -> putParts(startId, startId + 1));
+        }
+
+        source.putWithoutPostImage(PARTS, 0, FIRST_OWNER);
+        loop.runFor(Duration.ofSeconds(19));
+
+        assertThat(stream.events).map(Reason::code).containsExactly("CHANGE_STREAM_INVALIDATED", "SNAPSHOT_COMPLETED");
     }
 
     @Test

@@ -61,6 +61,7 @@ final class AnswerGate {
     private final BarrierScheduler barriers;
     private final CollectionCatalog catalog;
     private final PendingRanges ranges;
+    private final ChunkScheduler chunks;
     private final StreamEffects effects;
     private final long stallTimeoutNanos;
     private final FailureStreak failures;
@@ -78,6 +79,7 @@ final class AnswerGate {
             BarrierScheduler barriers,
             CollectionCatalog catalog,
             PendingRanges ranges,
+            ChunkScheduler chunks,
             StreamEffects effects,
             long stallTimeoutNanos) {
         this.index = index;
@@ -85,6 +87,7 @@ final class AnswerGate {
         this.barriers = barriers;
         this.catalog = catalog;
         this.ranges = ranges;
+        this.chunks = chunks;
         this.effects = effects;
         this.stallTimeoutNanos = stallTimeoutNanos;
         failures = new FailureStreak(stallTimeoutNanos);
@@ -103,15 +106,6 @@ final class AnswerGate {
         return wasIndexed;
     }
 
-    /** Reports a merged page of {@code collection}. An early reference key also reveals a truncation during the rest of the scan. */
-    void observeScan(String collection, boolean hasRecords) {
-        ReferenceKey referenceKey = getReferenceKey(collection);
-        referenceKey.observeScan();
-        if (hasRecords) {
-            referenceKey.searchIfDue();
-        }
-    }
-
     /** Reports a poll that found no replaced collection. A check whose listing it contradicts is repeated. */
     void observePoll() {
         if (check != null && needsPoll(check)) {
@@ -128,7 +122,7 @@ final class AnswerGate {
     }
 
     void logReferenceKeys() {
-        referenceKeys.values().forEach(referenceKey -> referenceKey.logKey(sequencer));
+        referenceKeys.values().forEach(ReferenceKey::logKey);
     }
 
     void startCheckIfDue(SentinelId lastSentinel, long nowNanos) {
@@ -248,7 +242,8 @@ final class AnswerGate {
         return collections;
     }
 
-    private ReferenceKey getReferenceKey(String collection) {
-        return referenceKeys.computeIfAbsent(collection, name -> new ReferenceKey(name, index));
+    ReferenceKey getReferenceKey(String collection) {
+        return referenceKeys.computeIfAbsent(
+                collection, name -> new ReferenceKey(name, index, sequencer, ranges, chunks));
     }
 }

@@ -2,6 +2,7 @@ package io.sentinelsync.replicator.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexRecords;
@@ -17,7 +18,9 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +49,17 @@ final class ChunkScan {
     private final SentinelId lowWatermark;
     private final List<PendingRange> offeredRanges;
     private final Set<Bytes> touchedKeys = new HashSet<>();
+
+    /** The touched keys that have an index record. */
+    private final NavigableSet<Bytes> writtenKeys = new TreeSet<>();
+
     private Phase phase = Phase.READING;
     private @Nullable ChunkDigest digest;
     private @Nullable SentinelId unconfirmedSentinel;
     private long barrierIndex;
     private Bytes start = Bytes.EMPTY;
     private Bytes end = Bytes.EMPTY;
+    private Bytes mergedStart = Bytes.EMPTY;
     private Bytes pageEnd = Bytes.EMPTY;
     private Deque<Difference> differences = new ArrayDeque<>();
     private long reservedBytes;
@@ -64,6 +72,16 @@ final class ChunkScan {
     }
 
     /** Reports a change to a key in a pending range of this scan's channel. */
+    void observeChange(EvaluatedDocument document) {
+        Bytes indexKey = document.indexKey();
+        touchKey(indexKey);
+        if (document.indexRecord() == null) {
+            writtenKeys.remove(indexKey);
+        } else if (touchedKeys.contains(indexKey)) {
+            writtenKeys.add(indexKey);
+        }
+    }
+
     void touchKey(Bytes indexKey) {
         if (phase == Phase.READING || containsKey(indexKey)) {
             touchedKeys.add(indexKey);
@@ -93,6 +111,7 @@ final class ChunkScan {
         start = PendingRanges.getStartKey(received.range());
         end = received.getEndKey();
         touchedKeys.removeIf(key -> !containsKey(key));
+        writtenKeys.retainAll(touchedKeys);
     }
 
     /** Returns whether the stream has yet to receive the sentinel that the worker read. */
@@ -150,12 +169,31 @@ final class ChunkScan {
                 differences.isEmpty() ? pageEnd : differences.element().indexKey();
         boolean isMerged = mergedEnd.equals(end);
         ranges.removePrefix(start, mergedEnd, isMerged ? getDigest().scannedCount() : 0);
+        mergedStart = start;
         start = mergedEnd;
         if (differences.isEmpty()) {
             phase = Phase.RECEIVED;
             reservedBytes = 0;
         }
         return isMerged;
+    }
+
+    /** Returns the highest key of the last merge that the source has had since the low watermark, if any. */
+    @Nullable
+    Bytes findUntouchedKey() {
+        Bytes found = null;
+        for (var reader = new BinaryReader(getDigest().entries()); reader.hasRemaining(); reader.readLong()) {
+            Bytes key = reader.readBytes();
+            if (key.compareTo(mergedStart) >= 0 && key.compareTo(start) < 0 && !touchedKeys.contains(key)) {
+                found = key;
+            }
+        }
+        return found == null ? null : Bytes.wrap(found.toArray());
+    }
+
+    @Nullable
+    Bytes findWrittenKeyBelow(Bytes bound) {
+        return writtenKeys.lower(bound);
     }
 
     boolean isMergeable(BarrierScheduler barriers) {

@@ -2,7 +2,9 @@ package io.sentinelsync.replicator.protocol;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.replicator.ReplicatorError;
@@ -37,7 +39,10 @@ final class ChunkScheduler {
 
     private static final int MAX_OFFERED_RANGES = 32;
 
-    /** A read of a tail leaves a shorter one if more than a chunk is inserted meanwhile, or if the source names no last key. */
+    /**
+     * A read of a tail leaves a shorter one if more than a chunk is inserted meanwhile, or if the source names no last key. After this
+     * many, only one request in this many asks for the tail.
+     */
     private static final int MAX_TAIL_READ_COUNT = 16;
 
     private final PendingRanges ranges;
@@ -78,8 +83,10 @@ final class ChunkScheduler {
     /**
      * Sends a request on each idle channel, with {@code sentinel}, the event that was just applied, as its low watermark.
      *
-     * @param prefersTails whether the keys after a collection's last one are read early. Later inserts there are then outside the
-     *     pending ranges, so a load in key order cannot prolong the scan
+     * <p>The keys after a collection's last one are read once its last range exceeds its estimated size. Later inserts there are then
+     * outside the pending ranges, so a load in key order cannot prolong the scan without end.
+     *
+     * @param prefersTails whether those keys are read at once instead
      */
     void startReads(SentinelId sentinel, ResourceLimits limits, ChunkRequest.Priority priority, boolean prefersTails) {
         if (!tailReadCounts.isEmpty()) {
@@ -91,9 +98,8 @@ final class ChunkScheduler {
             if (!scans.containsKey(channel)) {
                 List<PendingRange> offered = ranges.listRanges(channel, MAX_OFFERED_RANGES);
                 boolean allowsSplit = ranges.getCount() < MAX_RANGE_COUNT;
-                PendingRange unbounded = prefersTails && allowsSplit ? findUnboundedRange(offered) : null;
-                if (unbounded != null) {
-                    tailReadCounts.add(unbounded.collection());
+                PendingRange unbounded = allowsSplit ? findUnboundedRange(offered, prefersTails) : null;
+                if (unbounded != null && admitTailRead(unbounded.collection())) {
                     // The estimate stays with the keys before the tail.
                     offered = List.of(unbounded.withKeys(unbounded.keys(), 0));
                 }
@@ -105,12 +111,17 @@ final class ChunkScheduler {
         }
     }
 
+    private boolean admitTailRead(String collection) {
+        int previousCount = tailReadCounts.add(collection, 1);
+        return previousCount < MAX_TAIL_READ_COUNT || previousCount % MAX_TAIL_READ_COUNT == 0;
+    }
+
     /** Skips a range of all keys, because its first chunk is the only one of a small collection. */
-    private @Nullable PendingRange findUnboundedRange(List<PendingRange> offered) {
+    private @Nullable PendingRange findUnboundedRange(List<PendingRange> offered, boolean prefersTails) {
         return offered.stream()
                 .filter(range -> range.keys().end().equals(DocumentKey.AFTER_ALL)
                         && !range.keys().equals(KeyRange.ALL)
-                        && tailReadCounts.count(range.collection()) < MAX_TAIL_READ_COUNT)
+                        && (prefersTails || range.estimatedDocumentCount() == 0))
                 .findFirst()
                 .orElse(null);
     }
@@ -121,7 +132,7 @@ final class ChunkScheduler {
         if (scan == null) {
             return;
         }
-        scan.touchKey(document.indexKey());
+        scan.observeChange(document);
         if (--changesUntilCount == 0) {
             changesUntilCount = MAX_TOUCHED_KEYS / 8;
             while (scans.values().stream()
@@ -223,6 +234,23 @@ final class ChunkScheduler {
         for (ChunkScan scan : scans.values()) {
             if (scan.isMergeable(barriers)) {
                 return scan;
+            }
+        }
+        return null;
+    }
+
+    /** Scan IDs rise with the low watermarks. */
+    long getLastScanId() {
+        return lastScanId;
+    }
+
+    /** Returns a key in {@code keys} whose record a scan in progress will keep, whatever its chunk holds. */
+    @Nullable
+    Bytes findWrittenKey(Range<Bytes> keys) {
+        for (ChunkScan scan : scans.values()) {
+            Bytes key = scan.findWrittenKeyBelow(keys.upperEndpoint());
+            if (key != null && keys.contains(key)) {
+                return key;
             }
         }
         return null;

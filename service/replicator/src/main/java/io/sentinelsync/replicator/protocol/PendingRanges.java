@@ -88,6 +88,15 @@ final class PendingRanges {
         return List.copyOf(rangesByStart.values());
     }
 
+    /** Returns a view of the ranges of {@code collection}, in key order. */
+    Collection<PendingRange> listRanges(String collection) {
+        return rangesByStart
+                .subMap(
+                        IndexKeys.encodeDocumentKey(collection, DocumentKey.BEFORE_ALL),
+                        IndexKeys.encodeDocumentKey(collection, DocumentKey.AFTER_ALL))
+                .values();
+    }
+
     /** Returns a new set of the collections that have a range. */
     Set<String> listCollections() {
         return rangesByStart.values().stream()

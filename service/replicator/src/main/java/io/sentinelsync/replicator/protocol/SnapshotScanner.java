@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.protocol;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.index.IndexKeys;
@@ -16,6 +17,7 @@ import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,10 @@ final class SnapshotScanner {
     private final ChunkScheduler chunks;
     private final TruncationDetector truncations;
     private final AnswerGate answers;
+
+    /** The collections with new ranges for which no chunk has been requested. */
+    private final Set<String> unstartedScans = new TreeSet<>();
+
     private Reason reason;
     private long estimatedDocumentCount;
     private long scannedDocumentCount;
@@ -85,6 +91,7 @@ final class SnapshotScanner {
                 barriers,
                 catalog,
                 ranges,
+                chunks,
                 effects,
                 settings.stallTimeout().toNanos());
         reason = plan.reason();
@@ -177,24 +184,32 @@ final class SnapshotScanner {
         if (document.indexRecord() != null) {
             catalog.markIndexed(document.collection());
         }
+        boolean insertsReferenceKey = document.isInsert() && isReferenceKey(document.collection(), document.indexKey());
         chunks.observeChange(document);
         boolean wasIndexed =
                 pollHealth.hasSilentChanges() ? answers.applyChange(document) : sequencer.applyChange(document);
         if (wasIndexed && document.isInsert()) {
-            observeRepeatedInsert(document);
+            observeRepeatedInsert(document, insertsReferenceKey);
         }
     }
 
     /**
      * Reports the insert of a key that the index had. Unless a snapshot has yet to scan that key, the source has removed it
-     * without an event, as DocumentDB's {@code $out} does before it inserts its result, and can have removed others.
+     * without an event, as DocumentDB's {@code $out} does before it inserts its result, and can have removed others. A
+     * reference key is not stale even before its scan.
      */
-    private void observeRepeatedInsert(EvaluatedDocument document) {
+    private void observeRepeatedInsert(EvaluatedDocument document, boolean isReferenceKey) {
         String collection = document.collection();
         if (sequencer.getState() == StreamState.STREAMING
-                || (catalog.hasIdentity(collection) && ranges.findRange(collection, document.indexKey()) == null)) {
+                || (catalog.hasIdentity(collection)
+                        && (isReferenceKey || ranges.findRange(collection, document.indexKey()) == null))) {
             replacedCollections = catalog.widenScope(Set.of(collection));
         }
+    }
+
+    private boolean isReferenceKey(String collection, Bytes indexKey) {
+        return pollHealth.hasSilentChanges()
+                && answers.getReferenceKey(collection).matchesKey(indexKey);
     }
 
     void observeSentinel(SentinelId sentinel, long nowNanos) {
@@ -290,6 +305,9 @@ final class SnapshotScanner {
     }
 
     void startReads(SentinelId sentinel, ResourceLimits limits, boolean isUrgent) {
+        // The scan also verifies the keys of all events so far, so a truncation before this point needs no second scan.
+        unstartedScans.forEach(collection -> answers.getReferenceKey(collection).observeScanStart());
+        unstartedScans.clear();
         // A change of rules is applied in place only if its scan is small.
         boolean isSmall = estimatedDocumentCount < MIN_SHARED_DOCUMENT_COUNT
                 || (isUrgent && reason.hasCode(ReplicatorError.RULES_CHANGED));
@@ -331,9 +349,15 @@ final class SnapshotScanner {
         }
         ChunkDigest digest = scan.getDigest();
         boolean isVerification = sequencer.getState() == StreamState.STREAMING;
+        ReferenceKey referenceKey = pollHealth.hasSilentChanges()
+                ? answers.getReferenceKey(digest.range().collection())
+                : null;
         boolean isMerged = scan.mergeDifferences(ranges, limits.getEntryBytes(), difference -> {
-            if (!isVerification
-                    || !(IndexRecords.hasRows(difference.previous()) || IndexRecords.hasRows(difference.current()))) {
+            boolean isTruncated = difference.current() == null
+                    && isReferenceKey(digest.range().collection(), difference.indexKey());
+            boolean changesRows =
+                    IndexRecords.hasRows(difference.previous()) || IndexRecords.hasRows(difference.current());
+            if (!isTruncated && !(isVerification && changesRows)) {
                 sequencer.applyDifference(
                         difference.indexKey(), difference.previous(), difference.current(), difference.rows());
                 afterDocument.run();
@@ -341,8 +365,8 @@ final class SnapshotScanner {
                 replacedCollections = catalog.widenScope(Set.of(digest.range().collection()));
             }
         });
-        if (pollHealth.hasSilentChanges()) {
-            answers.observeScan(digest.range().collection(), digest.entries().length() > 0);
+        if (referenceKey != null) {
+            referenceKey.observeMerge(scan);
         }
         // The index has documents here if the chunk has records, or if a verification has left differences in place.
         // Other documents of the source do not count: a collection that the rules no longer read still has those.
@@ -438,11 +462,15 @@ final class SnapshotScanner {
     }
 
     private void addRanges(List<PendingRange> added) {
-        removeRanges(added.stream().map(PendingRange::collection).collect(Collectors.toSet()));
+        Set<String> collections = added.stream().map(PendingRange::collection).collect(Collectors.toSet());
+        removeRanges(collections);
         for (PendingRange range : added) {
             ranges.addRange(range);
             estimatedDocumentCount += range.estimatedDocumentCount();
         }
+        // Also on a source that reports every change, because a leader logs reference keys until its first poll.
+        collections.forEach(collection -> answers.getReferenceKey(collection).observeScanStart());
+        unstartedScans.addAll(collections);
         isPlanChanged = true;
         completionBarrierIndex = NO_BARRIER;
         // Later low watermarks must follow this poll in the source's order. Otherwise a key that was written just
