@@ -11,7 +11,12 @@ call count. `commitNoOp` is unchanged: the restart rule takes it for proof that 
 
 **Test.** `FullFollowerTest`.
 
-**Still open.** A leader that is elected in this state never becomes ready, because the follower refuses its first entry.
-`FullFollowerTest.leaderThatIsElectedWithOnlyFullFollowerBecomesReady` is expected to fail.
+**A leader that is elected in this state** never becomes ready, because the follower refuses its first entry, so clients still got 503. It now answers the read
+if none of its unapplied records has data: an elected member holds every committed entry, so its head is then the latest one.
+`successorThatHasAppliedEveryEntryConfirmsLeadership` fails without this. On three processes, clients connected within 0.5 s after the leader of a stream in `DISK_FULL` had been dead for 5 s.
+
+**Still open.** A new leader with unapplied data cannot tell whether its predecessor committed it. A head without it could precede an answered checkpoint,
+and a head with it could be lost. That happens if it has restarted, or if the predecessor failed just after an entry. Only a follower with room for all
+that it lacks could settle it. `FullFollowerTest.leaderThatIsElectedWithOnlyFullFollowerBecomesReady` is expected to fail.
 
 **Cost.** None.

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -116,15 +117,43 @@ final class LeaderOperations {
 
     CompletableFuture<Void> confirmLeadership() {
         long term = division.getInfo().getCurrentTerm();
-        // A ready leader has applied an entry of its own term, so its commit index covers those of earlier leaders.
-        boolean isApplied = member.getAdapter().isLeading()
-                && division.getRaftLog().getLastCommittedIndex()
-                        <= member.getAdapter().getAppliedIndex();
-        if (!isApplied
-                || member.getAppenders().stream()
-                        .noneMatch(appender -> appender.getHealth().isDiskFull())) {
+        if (member.getAppenders().stream()
+                .noneMatch(appender -> appender.getHealth().isDiskFull())) {
             return commitNoOp().thenAccept(appliedIndex -> {});
         }
+        if (!member.getAdapter().isLeading()) {
+            // The full follower can refuse the term's first entry indefinitely.
+            return CompletableFuture.supplyAsync(
+                            this::hasAppliedAllData, member.getHost().pool())
+                    .thenCompose(isApplied -> isApplied ? requireTerm(term) : failedFuture(createNotLeaderError(null)));
+        }
+        // A ready leader has applied an entry of its own term, so its commit index covers those of earlier leaders.
+        return division.getRaftLog().getLastCommittedIndex()
+                        <= member.getAdapter().getAppliedIndex()
+                ? requireTerm(term)
+                : commitNoOp().thenAccept(appliedIndex -> {});
+    }
+
+    /**
+     * Returns whether this member is elected and no unapplied record has data. An elected member's log has every committed entry,
+     * so its state is then current whatever the commit index. Can block.
+     */
+    private boolean hasAppliedAllData() {
+        if (!member.isRunning() || !division.getInfo().isLeader()) {
+            return false;
+        }
+        long appliedIndex = member.getAdapter().getAppliedIndex();
+        long lastIndex = member.getLastEntry().index();
+        return lastIndex - appliedIndex <= ReplicatedLog.MAX_PENDING_ENTRIES
+                && LongStream.rangeClosed(appliedIndex + 1, lastIndex)
+                        .allMatch(index -> member.readRecord(index)
+                                .getStateMachineLogEntry()
+                                .getLogData()
+                                .isEmpty());
+    }
+
+    /** Fails unless a majority accepts this leader in {@code term} after the call. */
+    private CompletableFuture<Void> requireTerm(long term) {
         return heartbeatRounds.readValue().thenAccept(isConfirmed -> {
             if (!isConfirmed || division.getInfo().getCurrentTerm() != term) {
                 throw createNotLeaderError(null);

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -73,6 +74,42 @@ class FullFollowerTest {
     }
 
     @Test
+    void successorThatHasAppliedEveryEntryConfirmsLeadership() throws IOException {
+        try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            group.awaitConvergence();
+            fillFollowerDisk(group);
+            long lastIndex = group.commitEntries(1, 100);
+            ReplicatedLog successor = group.getNode(2).log();
+            await().atMost(TestGroup.TIMEOUT).until(() -> successor.getAppliedIndex() >= lastIndex);
+
+            group.stopNodes(1);
+
+            await().atMost(TestGroup.TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(successor.confirmLeadership()).succeedsWithin(Duration.ofSeconds(5)));
+            network.dropsRequestSilently = request -> true;
+            assertThat(successor.confirmLeadership()).failsWithin(TestGroup.TIMEOUT);
+        }
+    }
+
+    @Test
+    void leaderWithUnappliedEntriesOfEarlierTermDoesNotConfirmLeadership() throws IOException {
+        try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            group.getNode(1).state().purgeHold = 0;
+            group.awaitConvergence();
+            fillFollowerDisk(group);
+
+            group.stopNodes(2, 1);
+            Files.deleteIfExists(group.getDirectory(1).resolve("state"));
+            group.startNodes(1);
+
+            RatisLog leader = (RatisLog) group.getNode(1).log();
+            await().atMost(TestGroup.TIMEOUT).ignoreExceptions().until(() -> hasFullFollower(leader));
+            assertThat(leader.confirmLeadership()).failsWithin(TestGroup.TIMEOUT);
+        }
+    }
+
+    @Test
     void followersReportSizeOfAcceptedEntries() throws IOException {
         int entryBytes = 1_000_000;
         try (var group = new TestGroup(directory, 3)) {
@@ -94,6 +131,14 @@ class FullFollowerTest {
 
     /** Makes n1 the leader, fills the disk of n0 and cuts off n2. */
     private ReplicatedLog leaveOnlyFullFollower(TestGroup group) {
+        ReplicatedLog leader = fillFollowerDisk(group);
+        network.dropsRequestSilently = request -> request instanceof RaftProtocol.AppendRequest append
+                && append.header().receiver().equals(new NodeId("n2"));
+        return leader;
+    }
+
+    /** Makes n1 the leader and fills the disk of n0. */
+    private ReplicatedLog fillFollowerDisk(TestGroup group) {
         network.dropsRequestSilently = request -> false;
         group.getNode(0).state().hasDiskSpace = false;
         RatisLog leader = (RatisLog) group.getNode(1).log();
@@ -102,8 +147,6 @@ class FullFollowerTest {
             group.commitEntries(1, 100);
             return leader.isLeader() && hasFullFollower(leader);
         });
-        network.dropsRequestSilently = request -> request instanceof RaftProtocol.AppendRequest append
-                && append.header().receiver().equals(new NodeId("n2"));
         return leader;
     }
 }
