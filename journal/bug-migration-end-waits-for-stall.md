@@ -6,6 +6,6 @@
 - **Fix.** An aborted stream without users is sealed at once. If both streams are stalled by a cause that needs the operator, `abort` and `finish` also move users
   and seal. The seal still yields the lower bound, so no checkpoint falls. An outage of the source does not count: the moved clients would all download at its end.
 - **Tests.** `MigrationPlannerTest.sealsAbortedCandidateWithoutUsersWhileActiveStreamIsNotCurrent` and `endsMigrationOfTwoBlockedStreamsOnlyOnCommand` failed without the fix.
-- **Still open.** With less than half of the disk reserve free on most members, they refuse the entry that seals the stream, so nothing is deleted.
-  `FullDiskMigrationIT` is expected to fail.
+- **Below half of the reserve,** most members refused the entry that seals the stream, so nothing was deleted. A member now accepts the entries of a stream whose seal
+  is requested, up to a quarter of its free space above 2 MiB. `FullDiskMigrationIT` failed without that. A member that lacks more, or needs a Raft snapshot, still refuses.
 - **Cost.** The bound can exceed the stalled survivor's last checkpoint. Connecting clients then wait until it publishes.

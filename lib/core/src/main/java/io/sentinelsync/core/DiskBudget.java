@@ -10,6 +10,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class DiskBudget {
     private static final long MAX_RESERVE_BYTES = 2L << 30;
 
+    /** Exceeds one request of a log's leader and the preallocation of a segment. */
+    private static final long MIN_FREE_BYTES = 2 << 20;
+
     private final AtomicLong writtenBytes = new AtomicLong();
     private long writtenBytesAtLastSample;
 
@@ -46,6 +49,14 @@ public final class DiskBudget {
     public boolean admitsWrites() {
         long unmeasuredBytes = writtenBytes.get() - measuredWrittenBytes;
         return !isExhausted && unmeasuredBytes <= getSpareBytes();
+    }
+
+    /**
+     * Returns whether a log whose entries lead to its deletion may write more, after it has written {@code usedBytes} although
+     * {@link #admitsWrites} was false.
+     */
+    public boolean admitsReserveWrites(long usedBytes) {
+        return usedBytes < (freeBytes - MIN_FREE_BYTES) / 4;
     }
 
     /** Returns whether the node has begun to use its reserve. It then leads no stream if another can, and copies no partition. */

@@ -34,6 +34,17 @@ class DiskBudgetTest {
     }
 
     @Test
+    void limitsReserveWritesToQuarterOfFreeSpaceAboveTwoMebibytes() {
+        budget.recordSpace(256 << 20, 10 << 20);
+        assertThat(budget.admitsWrites()).isFalse();
+        assertThat(budget.admitsReserveWrites((2 << 20) - 1)).isTrue();
+        assertThat(budget.admitsReserveWrites(2 << 20)).isFalse();
+
+        budget.recordSpace(256 << 20, 2 << 20);
+        assertThat(budget.admitsReserveWrites(0)).isFalse();
+    }
+
+    @Test
     void logsThatGrowToTheirSharesTakeOneThirdOfSpaceAboveReserve() {
         int logCount = 12;
         long logBytes = 0;

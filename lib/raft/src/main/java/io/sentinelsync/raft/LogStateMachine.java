@@ -75,6 +75,11 @@ public interface LogStateMachine {
         return true;
     }
 
+    /** Returns true to accept entries, but no snapshot, although {@link #hasDiskSpace} is false. Must not block. */
+    default boolean mayUseDiskReserve() {
+        return false;
+    }
+
     /** Reports the size of the leader's entries that this member has accepted, before it writes them. Must not block. */
     default void recordDiskWrite(long byteCount) {}
 

@@ -36,7 +36,9 @@ final class MessageDispatcher {
     CompletableFuture<RaftProtocol.AppendReply> handleAppend(RaftProtocol.AppendRequest request) {
         InboundHandler handler = admitMessage(request.header()).getInboundHandler();
         boolean mayBlock = handler.mayBlock(request);
-        if (!group.getStateMachine().hasDiskSpace() && handler.needsDiskSpace(request)) {
+        if (!group.getStateMachine().hasDiskSpace()
+                && handler.needsDiskSpace(request)
+                && !group.getStateMachine().mayUseDiskReserve()) {
             return failedFuture(createDiskFullError());
         }
         if (request.body().getEntriesCount() > 0) {

@@ -39,6 +39,10 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
         boolean hasDiskSpace();
 
+        default boolean mayUseDiskReserve() {
+            return false;
+        }
+
         void recordDiskWrite(long byteCount);
 
         long getLogShareBytes();
@@ -157,6 +161,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     @Override
     public boolean hasDiskSpace() {
         return owner.hasDiskSpace();
+    }
+
+    @Override
+    public boolean mayUseDiskReserve() {
+        return owner.mayUseDiskReserve();
     }
 
     @Override

@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** This node's member of one stream: its document index, log and feeds, and a {@link LeaderTerm} while it leads. */
@@ -57,6 +58,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     private final FeedPublisher publisher;
     private final StorageLagTracker storageLag;
     private final ScheduledThreadPoolExecutor executor;
+    private final AtomicLong sealReserveBytes = new AtomicLong();
     private volatile @Nullable ReplicatedLog log;
     private volatile @Nullable LeaderTerm term;
     private boolean isLeader;
@@ -247,8 +249,23 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return context.diskBudget().admitsWrites();
     }
 
+    /** A stream is deleted, which frees its space, only after a majority has accepted the entries up to its seal. */
+    @Override
+    public boolean mayUseDiskReserve() {
+        return context.cluster()
+                        .metadata()
+                        .getView()
+                        .get(StreamRecord.TABLE.getKey(stream.id()))
+                        .filter(StreamRecord::sealRequested)
+                        .isPresent()
+                && context.diskBudget().admitsReserveWrites(sealReserveBytes.get());
+    }
+
     @Override
     public void recordDiskWrite(long byteCount) {
+        if (!hasDiskSpace() && mayUseDiskReserve()) {
+            sealReserveBytes.addAndGet(byteCount);
+        }
         context.diskBudget().recordWrite(byteCount);
     }
 

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes, each with a file system of 256 MiB, of which 32 MiB are the reserve. */
 class FullDiskMigrationIT extends FaultClusterFixture {
@@ -42,10 +41,6 @@ class FullDiskMigrationIT extends FaultClusterFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "The members refuse the entry that seals the stream; see journal/bug-migration-end-waits-for-stall.md",
-            withExceptions = AssertionError.class)
     void deletesAbortedCandidateWithLessThanHalfOfReserveFree() {
         cluster.getAdmin()
                 .deployRules(
