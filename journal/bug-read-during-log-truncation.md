@@ -12,8 +12,10 @@ truncates a segment in memory before it renames the file.
 
 **Test.** `LogTruncationTest`. Without the fix its three `survives` cases fail, the first with the same kind of message (`2-1`).
 
-**Still open.** Ratis's apply thread reads the log itself, and closes the server if that fails. It must be a segment behind, the truncated segment must be
-evicted again, and the thread must reach it before the rename. The node then stops. No run has shown this without a forced eviction;
-`appliesKeptRecordBeforeTruncatedFileIsRenamed` forces one and is expected to fail.
+**The apply thread.** Ratis's apply thread reads the log itself, and closes the server if that fails. It must be a segment behind, the truncated segment must be
+evicted again, and the thread must reach it before the rename. The read of an entry's earlier fragments can fail in the same way. No run has shown either
+without a forced eviction. `MemberSupervisor` now restarts the member, instead of stopping the node, if a truncation has overlapped the time since its last apply.
+The restart verifies the files. If they are damaged, the node still stops, because an emptied member must pass the restart rule.
+`appliesKeptRecordBeforeTruncatedFileIsRenamed` and `joinsKeptFragmentsBeforeTruncatedFileIsRenamed` fail without this.
 
-**Cost.** A follower looks up its last index once more for each request with entries.
+**Cost.** A follower looks up its last index once more for each request with entries. A restarting member acknowledges nothing while it verifies its log.

@@ -83,7 +83,8 @@ final class MemberSupervisor {
         }
         try {
             DivisionInfo info = member.getDivision().getInfo();
-            if (info.getLifeCycleState() == LifeCycle.State.CLOSED) {
+            if (info.getLifeCycleState() == LifeCycle.State.CLOSED
+                    || member.getAdapter().hasFragmentReadFailed()) {
                 runInBackground(
                         () -> executor.runLifecycleStep(() -> handleClosedServer(member))
                                 .join(),
@@ -181,7 +182,12 @@ final class MemberSupervisor {
 
     private void handleClosedServer(RatisMember member) throws IOException {
         if (member.equals(lifecycle.getMember()) && !group.isStopped()) {
-            if (!member.hasBeenOutsideConfiguration()) {
+            StateMachineAdapter adapter = member.getAdapter();
+            if (adapter.hasFragmentReadFailed() || adapter.hasTruncationSinceLastApply()) {
+                // The restart verifies the files, and a failure with another cause repeats without the truncation.
+                LOG.warn(
+                        "Restarting the member of {}: a truncation or a stop interrupted the apply of an entry", group);
+            } else if (!member.hasBeenOutsideConfiguration()) {
                 throw new IOException("Ratis closed the server after an internal error");
             }
             lifecycle.restartServer();

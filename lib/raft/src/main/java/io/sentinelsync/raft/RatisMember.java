@@ -106,6 +106,7 @@ final class RatisMember {
         return !stopping
                 && !electedWithShortLog
                 && !electedWithoutMajority
+                && !adapter.hasFragmentReadFailed()
                 && !group.isStopped()
                 && division.getInfo().isAlive();
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -45,6 +46,8 @@ final class StateMachineAdapter extends BaseStateMachine {
     private volatile long announcedTerm = NOT_LEADING;
     private volatile boolean suspended;
     private volatile long appliedIndex;
+    private volatile long truncationCountAtLastApply;
+    private volatile boolean fragmentReadFailed;
 
     @GuardedBy("this")
     private long stateIndex;
@@ -76,6 +79,16 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    /** Returns whether a truncation can have overlapped the read of the record after the last applied one. */
+    boolean hasTruncationSinceLastApply() {
+        return member.getInboundHandler().getStartedTruncationCount() > truncationCountAtLastApply;
+    }
+
+    /** Returns whether a truncation or a stop made an entry unreadable, so that this server applies no more entries. */
+    boolean hasFragmentReadFailed() {
+        return fragmentReadFailed;
     }
 
     /** Returns whether the state machine has received {@code onLeaderReady} in the current term. */
@@ -153,13 +166,18 @@ final class StateMachineAdapter extends BaseStateMachine {
                 stateIndex = record.getIndex();
             }
         } catch (RuntimeException | Error e) {
-            group.reportFatalError(e);
+            if (ServiceException.hasCode(e, RaftError.LOG_RECOVERING)) {
+                fragmentReadFailed = true;
+            } else {
+                group.reportFatalError(e);
+            }
             detachStateMachine();
             return completedFuture(Message.EMPTY);
         }
         if (!Fragments.isIncomplete(record)) {
             lastCompleteEntry = new EntryId(record.getTerm(), record.getIndex());
         }
+        truncationCountAtLastApply = member.getInboundHandler().getFinishedTruncationCount();
         appliedIndex = record.getIndex();
         updateLastAppliedTermIndex(record.getTerm(), record.getIndex());
         member.getQuorumTracker().announceEntries();
