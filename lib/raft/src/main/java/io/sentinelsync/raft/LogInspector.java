@@ -35,6 +35,7 @@ final class LogInspector {
 
     private final LogDirectory directory;
     private final long stateIndex;
+    private final long syncedIndex;
     private final Predicate<List<Member>> isReplaceable;
     private long firstIndex;
     private EntryId lastEntry = EntryId.NONE;
@@ -46,24 +47,29 @@ final class LogInspector {
 
     private boolean isConfigurationFileDamaged;
 
-    private LogInspector(LogDirectory directory, long stateIndex, Predicate<List<Member>> isReplaceable) {
+    private LogInspector(
+            LogDirectory directory, long stateIndex, long syncedIndex, Predicate<List<Member>> isReplaceable) {
         this.directory = directory;
         this.stateIndex = stateIndex;
+        this.syncedIndex = syncedIndex;
         this.isReplaceable = isReplaceable;
     }
 
     /**
      * Returns the directory's content. Damage beyond a torn tail empties the directory if {@code isReplaceable} accepts the
      * latest voters that could be read, and is otherwise thrown. An I/O error is always thrown, because it proves no damage.
+     *
+     * @param syncedIndex an index that the log has synced and, unless it is replaceable, must reach; 0 if none is known
      */
     static Summary inspectLog(
             LogDirectory directory,
             LogStateMachine stateMachine,
             long stateIndex,
+            long syncedIndex,
             Predicate<List<Member>> isReplaceable)
             throws IOException {
         directory.checkUnlocked();
-        var inspector = new LogInspector(directory, stateIndex, isReplaceable);
+        var inspector = new LogInspector(directory, stateIndex, syncedIndex, isReplaceable);
         try {
             return inspector.readSummary(stateMachine);
         } catch (DamagedFileException e) {
@@ -76,7 +82,7 @@ final class LogInspector {
                     e);
             directory.discardLog();
             stateMachine.reset();
-            return new LogInspector(directory, 0, isReplaceable).readSummary(stateMachine);
+            return new LogInspector(directory, 0, 0, isReplaceable).readSummary(stateMachine);
         }
     }
 
@@ -161,6 +167,11 @@ final class LogInspector {
         }
         if (!isLast) {
             return;
+        }
+        if (syncedIndex > 0 && nextIndex <= syncedIndex && !isReplaceable.test(listVoters())) {
+            throw new DamagedFileException(
+                    file,
+                    "it ends at index=%d, but this node has applied index=%d".formatted(nextIndex - 1, syncedIndex));
         }
         if (nextIndex == startIndex) {
             Files.deleteIfExists(file);

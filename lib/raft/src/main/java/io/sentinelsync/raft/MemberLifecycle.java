@@ -37,7 +37,10 @@ final class MemberLifecycle {
         Files.createDirectories(directory.getTemporaryDirectory());
         group.getEvidence().loadGaps();
         stateIndex = Math.max(0, group.getStateMachine().getDurableIndex());
-        inspectLog();
+        // Other members, or the owner of a rebuildable log, supply the entries that a disk has lost.
+        boolean isOnlyCopy = !group.getStateMachine().isRebuildable()
+                && expectedVoters.stream().allMatch(voter -> voter.id().equals(self.id()));
+        inspectLog(isOnlyCopy ? Math.max(stateIndex, group.getHost().getSeenIndex(group.getGroupId())) : 0);
     }
 
     @Nullable
@@ -123,10 +126,17 @@ final class MemberLifecycle {
                 best.voters().indexOf(self) == 0 && (isFounding || best.voters().size() == 1));
     }
 
-    /** Restarts a server that closed itself because it replayed a configuration that lacks this member. */
+    /** Restarts the server from its verified files, without the restart rule. */
     void restartServer() throws IOException {
+        RatisMember running = member;
+        boolean hadEntries = running != null && running.getAdapter().getAppliedIndex() > 0;
         stopServer();
-        inspectLog();
+        inspectLog(0);
+        // An emptied member has forgotten its acknowledgements, so it must not vote before the restart rule allows it
+        // (I9).
+        if (hadEntries && summary.isEmpty()) {
+            throw new IOException("its files were damaged while it was open");
+        }
         startServer(List.of(), false);
     }
 
@@ -147,7 +157,7 @@ final class MemberLifecycle {
     void discardLog() throws IOException {
         stopServer();
         directory.discardLog();
-        inspectLog();
+        inspectLog(0);
     }
 
     void stopServer() throws IOException {
@@ -163,8 +173,9 @@ final class MemberLifecycle {
                 && !lastEntry.precedes(directory.getManifest().catchUpTarget());
     }
 
-    private void inspectLog() throws IOException {
-        summary = LogInspector.inspectLog(directory, group.getStateMachine(), stateIndex, this::isReplaceable);
+    private void inspectLog(long syncedIndex) throws IOException {
+        summary = LogInspector.inspectLog(
+                directory, group.getStateMachine(), stateIndex, syncedIndex, this::isReplaceable);
         group.getSoleVoterGuard().loadConfiguration();
         if (summary.appliedEntry().equals(EntryId.NONE)) {
             stateIndex = 0;

@@ -90,6 +90,22 @@ class DamagedFilesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soleVoterKeepsLogThatEndsBeforeItsState(boolean keepsFileLength) throws IOException {
+        try (var group = createStoppedSoleVoter()) {
+            Path segment = group.listSegments(0).lastEntry().getValue();
+            byte[] original = Files.readAllBytes(segment);
+            byte[] prefix = Arrays.copyOf(original, findEntryOffset(original, 3));
+            byte[] content = keepsFileLength ? Arrays.copyOf(prefix, original.length) : prefix;
+            Files.write(segment, content);
+
+            assertThatThrownBy(() -> group.startNodes(0)).hasMessageContaining("is damaged");
+
+            assertThat(segment).hasBinaryContent(content);
+        }
+    }
+
     @Test
     void soleVoterReportsDamagedRebuildableLogAsLost() throws IOException {
         try (var group = createStoppedSoleVoter()) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.apache.ratis.client.impl.ClientProtoUtils;
@@ -19,19 +22,19 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads an evicted segment of four uncommitted records while a new leader truncates it. The test sends the leaders' requests. */
 class LogTruncationTest {
     private final CompletableFuture<Boolean> workerRelease = new CompletableFuture<>();
     private TestGroup group;
+    private TestGroup.Node node;
     private RatisMember member;
     private RaftLog ratisLog;
     private Object segment;
@@ -44,7 +47,8 @@ class LogTruncationTest {
         group.awaitConvergence();
         int leader = group.awaitLeader();
         group.stopNodes((leader + 1) % 3, leader);
-        member = ((RatisLog) group.getNode((leader + 2) % 3).log()).getRunningMember();
+        node = group.getNode((leader + 2) % 3);
+        member = ((RatisLog) node.log()).getRunningMember();
         ratisLog = member.getDivision().getRaftLog();
         term = member.getDivision().getInfo().getCurrentTerm() + 10;
         sendRecords(term, ratisLog.getNextIndex(), 0, 0).join();
@@ -108,9 +112,6 @@ class LogTruncationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Ratis's apply thread reads the segment under its new file name, fails and closes the server",
-            withExceptions = AssertionError.class)
     void appliesKeptRecordBeforeTruncatedFileIsRenamed() throws Exception {
         blockLogWorker();
         sendRecords(term + 2, firstIndex + 2, 1, 0);
@@ -118,16 +119,66 @@ class LogTruncationTest {
 
         sendRecords(term + 2, firstIndex + 2, 0, firstIndex);
 
-        await().atMost(TestGroup.TIMEOUT)
-                .until(() -> !member.isRunning() || member.getAdapter().getAppliedIndex() == firstIndex);
-        boolean isRunning = member.isRunning();
-        // The supervisor's report of the closed server would fail closeGroup too.
-        member.getGroup().markStopped();
+        assertApplyAfterRestart();
+    }
+
+    /** The apply thread has read the entry's last fragment before the eviction, and reads the first one after it. */
+    @Test
+    void joinsKeptFragmentsBeforeTruncatedFileIsRenamed() throws Exception {
+        sendRecords(term + 1, firstIndex + 1, 0, firstIndex).join();
+        await().atMost(TestGroup.TIMEOUT).until(() -> member.getAdapter().getAppliedIndex() == firstIndex);
+        blockLogWorker();
+        sendRecords(term + 2, firstIndex + 2, 1, 0);
+
+        synchronized (member.getAdapter()) {
+            sendRecords(term + 2, firstIndex + 2, 0, firstIndex + 1);
+            await().atMost(TestGroup.TIMEOUT).until(() -> isApplyThreadBlocked() || !member.isRunning());
+            evictSegment();
+        }
+
+        assertApplyAfterRestart();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void reportsApplyFromMissingFileAfterTruncationAsFatal(int appliedRecordCount) throws Exception {
+        sendRecords(term + 1, firstIndex, 0, firstIndex - 1).join();
+        await().atMost(TestGroup.TIMEOUT).until(() -> member.getAdapter().getAppliedIndex() == firstIndex - 1);
+        sendRecords(term + 2, firstIndex + 2, 1, 0).join();
+        long commitIndex = firstIndex + appliedRecordCount - 1;
+        sendRecords(term + 2, firstIndex + 2, 0, commitIndex).join();
+        await().atMost(TestGroup.TIMEOUT).until(() -> member.getAdapter().getAppliedIndex() == commitIndex);
+        evictSegment();
+        Files.delete(member.getGroup().getDirectory().listSegments().get(firstIndex));
+
+        sendRecords(term + 2, firstIndex + 2, 0, firstIndex + 1);
+
+        await().atMost(TestGroup.TIMEOUT).until(() -> !group.fatalErrors.isEmpty());
+        assertThat(group.fatalErrors.remove(0))
+                .matches(failure -> ServiceException.hasCode(failure, RaftError.LOG_FAILED));
+    }
+
+    private boolean isApplyThreadBlocked() {
+        String threadName = member.getDivision().getMemberId() + "-StateMachineUpdater";
+        return Thread.getAllStackTraces().entrySet().stream()
+                .filter(thread -> thread.getKey().getName().equals(threadName))
+                .flatMap(thread -> Arrays.stream(thread.getValue()))
+                .anyMatch(frame -> frame.getMethodName().equals("applyTransaction"));
+    }
+
+    private void assertApplyAfterRestart() throws IOException {
+        await().atMost(TestGroup.TIMEOUT).until(() -> !member.isRunning());
+        List<Long> expectedHashes = new ArrayList<>(node.state().getHashes());
+        expectedHashes.add(Bytes.fromUtf8(firstIndex + "" + (firstIndex + 1)).computeHash());
         workerRelease.complete(true);
-        await().atMost(TestGroup.TIMEOUT)
-                .until(() -> member.getDivision().getInfo().getLifeCycleState() != LifeCycle.State.CLOSING);
-        group.fatalErrors.clear();
-        assertThat(isRunning).as("the member is running").isTrue();
+        await().atMost(TestGroup.TIMEOUT).until(() -> node.log().isCaughtUp() || !group.fatalErrors.isEmpty());
+        assertThat(group.fatalErrors).isEmpty();
+        member = ((RatisLog) node.log()).getRunningMember();
+        ratisLog = member.getDivision().getRaftLog();
+
+        sendRecords(term + 2, firstIndex + 2, 1, firstIndex + 1).join();
+
+        await().atMost(TestGroup.TIMEOUT).until(() -> node.state().getHashes().equals(expectedHashes));
     }
 
     private void assertRecoverableFailure(Throwable readFailure) throws IOException {
@@ -182,11 +233,14 @@ class LogTruncationTest {
                 .handleAppend(new RaftProtocol.AppendRequest(header, recordCount > 0, false, 0, body.build()));
     }
 
-    private static LogEntryProto createRecord(long recordTerm, long index) {
+    /** The first two records of the segment are the fragments of one entry. */
+    private LogEntryProto createRecord(long recordTerm, long index) {
         return LogEntryProto.newBuilder()
                 .setTerm(recordTerm)
                 .setIndex(index)
                 .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                        .setCallId(Fragments.encodeCallId(index, index == firstIndex + 1 ? 2 : 0))
+                        .setLogData(ByteString.copyFromUtf8(Long.toString(index)))
                         .setClientId(ClientId.randomId().toByteString()))
                 .build();
     }

@@ -65,7 +65,7 @@ class RestartTest {
             // Permissions would not stop a test that runs as root.
             Files.createSymbolicLink(segment, directory.resolve("absent"));
 
-            assertThatThrownBy(() -> LogInspector.inspectLog(files, state, 0, voters -> true))
+            assertThatThrownBy(() -> LogInspector.inspectLog(files, state, 0, 0, voters -> true))
                     .isInstanceOf(IOException.class);
 
             Files.move(moved, segment, StandardCopyOption.REPLACE_EXISTING);
