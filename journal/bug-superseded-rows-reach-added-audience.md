@@ -12,10 +12,14 @@ Found by an independent model tester.
 
 **Cost.** Each page but the last reads up to 1.3 MB more of the index. A bucket above 163,840 rows is swept more often. Neither was measured.
 
-**Still open.** The fix is complete only after `compaction_delay` and one compaction pass. Before that:
+**Second fix.** That left the REMOVEs, with the IDs of the removed rows, and until a compaction the PUTs of a change of more than 32,768 rows or of a resume without a marker.
+A bucket's history cannot be hidden from a client that may read the bucket. So a stream that was changed in place never accepts further tokens: such a deployment
+builds a new stream, and the old one keeps its policy (`RuleSetState.exposesEarlierRows`).
 
-- A change of more than 32,768 rows of one bucket leaves some old PUTs in downloads. `newClientSkipsVersionsThatAreSupersededBeyondThePageLookahead` is expected to fail.
-  An unbounded search was rejected by reading: a page's time would grow with its bucket, and a read has 5 s.
-- A client that resumes without a marker gets versions that operations above the horizon supersede, so that it misses no recent write.
+`InPlaceCommandTest.opensNo*`, `migratesChangedStreamToRemoveARequiredClaimButNotToAddOne` and `refusesConfirmationThatOpensChangedStreamToAFurtherAudience` failed without it.
 
-A later page also still has the REMOVEs, with the tables and IDs of the removed rows. A migration has none of these limits.
+It costs a migration, even if the change in place removed no row, because the metadata no longer has the earlier rules. The added audience gets 401 until its user has moved.
+Below feature level 5 the deployment is refused.
+
+**Still open.** A new client of an audience for which the earlier rules were deployed can still download their rows in those cases.
+`newClientSkipsVersionsThatAreSupersededBeyondThePageLookahead` is expected to fail. An unbounded search was rejected by reading: a page's time would grow with its bucket, and a read has 5 s.

@@ -67,6 +67,12 @@ public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim
                 : Optional.of(new TokenPolicy(common, claim));
     }
 
+    /** Returns whether every token that satisfies {@code other} satisfies this policy. */
+    public boolean includesPolicy(TokenPolicy other) {
+        return audiences.containsAll(other.audiences)
+                && (requiredClaim == null || requiredClaim.equals(other.requiredClaim));
+    }
+
     public boolean acceptsAudience(List<String> tokenAudiences) {
         return !Collections.disjoint(audiences, tokenAudiences);
     }

@@ -38,7 +38,7 @@ final class DeploymentMethods {
             return new DeploymentPlan(
                     Method.FIRST_SNAPSHOT, "The rule set is new.", planner.estimateNewStream(null, text), null);
         }
-        Optional<StreamRecord> existing = findStreamWithRules(state, rules);
+        Optional<StreamRecord> existing = findReusableStream(state, request, rules);
         if (existing.isPresent()) {
             String reason =
                     "Version %d has these rules.".formatted(existing.get().version());
@@ -48,14 +48,17 @@ final class DeploymentMethods {
             }
             return new DeploymentPlan(Method.UNCHANGED, reason, null, null);
         }
-        DeploymentPlan plan = decideMethod(metadata, state, request, true).plan();
+        checkEarlierPolicy(state, readPolicyHistory(metadata, state), request, rules);
+        DeploymentPlan plan =
+                decideMethod(metadata, state, request, rules, true).plan();
         return plan.method() == Method.IN_PLACE
                 ? plan
                 : new DeploymentPlan(
                         plan.method(), plan.reason(), planner.estimateNewStream(state.active(), text), null);
     }
 
-    Decision decideMethod(MetadataView metadata, RuleSetState state, DeployRequest request, boolean isDryRun) {
+    Decision decideMethod(
+            MetadataView metadata, RuleSetState state, DeployRequest request, SyncRules rules, boolean isDryRun) {
         String reason;
         if (request.asksForMigration()) {
             reason = "The deployment asks for a migration or sets its pace.";
@@ -65,8 +68,9 @@ final class DeploymentMethods {
             reason = "Another migration is in progress.";
         } else if (!request.overridePolicy(state.tokenPolicy()).equals(state.tokenPolicy())
                 || state.active().findLatestTokenPolicy().isPresent()) {
-            reason =
-                    "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
+            reason = hasRules(state.active(), rules)
+                    ? "The deployment accepts further tokens, and the stream can store rows of the rules before a change in place."
+                    : "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
         } else if (StreamLoss.readFrom(metadata, state.active().id()) != StreamLoss.NONE) {
             reason = "The stream has lost data.";
         } else if (state.active().listRules().size() >= MAX_REVISION_COUNT) {
@@ -118,21 +122,61 @@ final class DeploymentMethods {
         return choices.get(0);
     }
 
-    /** Returns the version that has {@code rules}, if it is the latest and not rolled back, or active and keeps its users. */
-    Optional<StreamRecord> findStreamWithRules(RuleSetState state, SyncRules rules) {
+    /** Returns the stored history with the current policies, which commands and earlier releases do not record in it. */
+    TokenPolicyHistory readPolicyHistory(MetadataView metadata, RuleSetState state) {
+        TokenPolicyHistory history = TokenPolicyHistory.readFrom(metadata, state.getName());
+        String rollbackText = state.active().getHistoryOrInitial().rollbackText();
+        if (rollbackText != null) {
+            history = history.withPolicy(
+                    computeFingerprint(state.getName(), rollbackText), state.getDeployedPolicy(state.active()));
+        }
+        TokenPolicyChange held = state.getHeldPolicyChange();
+        for (StreamRecord stream : state.listVersions()) {
+            history = history.withPolicy(
+                    computeFingerprint(state.getName(), stream.rulesText()),
+                    held != null && stream.id().equals(held.streamId())
+                            ? held.requested()
+                            : state.getDeployedPolicy(stream));
+        }
+        return history;
+    }
+
+    /** Throws if an option that {@code request} omits would open {@code rules} to tokens that their last deployment refused. */
+    void checkEarlierPolicy(RuleSetState state, TokenPolicyHistory history, DeployRequest request, SyncRules rules) {
+        TokenPolicy earlier = history.findPolicy(rules.getFingerprint()).orElse(null);
+        if (earlier == null) {
+            return;
+        }
+        TokenPolicy policy = selectPolicy(state, Optional.empty(), request, rules);
+        if (!request.overridePolicy(earlier).includesPolicy(policy)) {
+            throw state.createConflict(
+                    "last had these rules for %s and would open them to %s, so the deployment must name its values. Remedy: pass --audience and --required-claim."
+                            .formatted(earlier.formatSettings(), policy.formatSettings()));
+        }
+    }
+
+    /**
+     * Returns the version that has {@code rules}, if it is the latest and not rolled back, or active and keeps its users,
+     * and if it may serve the tokens that {@code request} accepts.
+     */
+    Optional<StreamRecord> findReusableStream(RuleSetState state, DeployRequest request, SyncRules rules) {
         Candidate candidate = state.candidate();
         return (mayDiscardCandidate(state)
                         ? Stream.of(state.getLatestVersion(), state.active())
                         : Stream.of(state.getLatestVersion()))
                 .filter(stream -> candidate == null || !candidate.isRolledBack() || !stream.equals(candidate.stream()))
                 .filter(stream -> hasRules(stream, rules))
-                .findFirst();
+                .findFirst()
+                .filter(stream ->
+                        !state.exposesEarlierRows(stream, selectPolicy(state, Optional.of(stream), request, rules)));
     }
 
     private boolean hasRules(StreamRecord stream, SyncRules rules) {
-        return RulesCompiler.compileDeployedRules(stream.rulesText(), stream.ruleSet(), database)
-                .getFingerprint()
-                .equals(rules.getFingerprint());
+        return computeFingerprint(stream.ruleSet(), stream.rulesText()).equals(rules.getFingerprint());
+    }
+
+    private String computeFingerprint(String ruleSet, String rulesText) {
+        return RulesCompiler.compileDeployedRules(rulesText, ruleSet, database).getFingerprint();
     }
 
     private static boolean mayDiscardCandidate(RuleSetState state) {

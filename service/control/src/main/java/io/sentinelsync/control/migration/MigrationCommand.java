@@ -54,21 +54,26 @@ public record MigrationCommand(
         }
         TokenPolicyChange held = state.getHeldPolicyChange();
         if (held != null && "confirm".equals(action)) {
+            if (held.streamId() == null && state.exposesEarlierRows(state.getLatestVersion(), held.requested())) {
+                throw state.createConflict(
+                        "was changed in place, so %s could receive rows of earlier rules. Remedy: deploy these values again with %s, which builds a new stream."
+                                .formatted(held.requested().formatSettings(), formatDeployCommand(state.getName())));
+            }
             // The operator has seen only the reason of this hold, so the rules are still checked.
-            return state.withPolicyChange(held.withConfirmation());
+            return state.withoutHeldPolicyChange().withPolicyChange(held.withConfirmation());
         }
         return held != null && "abort".equals(action) ? discardHeldChange(state, held) : applyToMigration(state);
     }
 
     /** Discards the rules that were deployed with {@code held} too, but lets an earlier migration continue. */
     private RuleSetState discardHeldChange(RuleSetState state, TokenPolicyChange held) {
-        RuleSetState discarded = state.withoutPolicyChange();
+        RuleSetState discarded = state.withoutHeldPolicyChange();
         Candidate candidate = state.candidate();
         if (candidate == null || !state.getLatestVersion().id().equals(held.streamId())) {
             return discarded;
         }
         return candidate.migration().queued() == null
-                ? applyToMigration(discarded)
+                ? applyTo(discarded, List.of())
                 : discarded.withCandidate(
                         candidate.withMigration(candidate.migration().withQueued(null)));
     }

@@ -89,6 +89,7 @@ public final class RuleSetRestore {
                             null,
                             Math.max(state.checkpointLowerBound(), DeletedCheckpoints.readHighestId(current)))
                     .writeTo(current, changes);
+            TokenPolicyHistory.readFrom(backup, name).writeTo(name, current, changes);
             restored.add(new RestoredVersion(
                     name,
                     stream.version(),

@@ -214,6 +214,28 @@ public record RuleSetState(
         return policyChange != null && policyChange.holdReason() == null && policyChange.streamId() != null;
     }
 
+    /**
+     * Returns whether {@code policy} would open {@code stream} to further tokens although it was changed in place. Its
+     * buckets can then have the PUTs and REMOVEs of rows that only earlier rules selected.
+     */
+    boolean exposesEarlierRows(StreamRecord stream, TokenPolicy policy) {
+        return stream.getLatestRules().revision() > 0
+                && !getDeployedPolicy(stream).includesPolicy(policy);
+    }
+
+    /** Returns whether the rule set's policy was deployed with rules that have not replaced the active ones yet. */
+    boolean isPolicyPending() {
+        return isPolicyTiedToRules() && active.findLatestTokenPolicy().isPresent();
+    }
+
+    /** Returns whether {@code policy} refuses a token that a version other than {@code streamId} accepts now. */
+    private boolean restrictsOtherVersions(TokenPolicy policy, StreamId streamId) {
+        return listVersions().stream()
+                .filter(stream -> !stream.id().equals(streamId))
+                .flatMap(stream -> getDeployedPolicy(stream).intersectWith(tokenPolicy).stream())
+                .anyMatch(accepted -> !policy.includesPolicy(accepted));
+    }
+
     /** Removes from every version the tokens that the rule set refuses, so that no later step accepts them again. */
     RuleSetState withRestrictedVersions() {
         return updateVersions(stream -> stream.withTokenPolicies(revision -> stream.findTokenPolicy(revision)
@@ -223,7 +245,9 @@ public record RuleSetState(
     /** Records a held {@code change}, or applies it to the rules that it was deployed with, by default the latest. */
     RuleSetState withPolicyChange(TokenPolicyChange change) {
         if (change.holdReason() != null) {
-            return new RuleSetState(tokenPolicy, active, candidate, checkpointLowerBound, change);
+            StreamId previousStreamId = policyChange != null && isPolicyPending() ? policyChange.streamId() : null;
+            return new RuleSetState(
+                    tokenPolicy, active, candidate, checkpointLowerBound, change.withPreviousStream(previousStreamId));
         }
         StreamId streamId =
                 requireNonNullElse(change.streamId(), getLatestVersion().id());
@@ -232,9 +256,27 @@ public record RuleSetState(
         // In this case change.previous() belongs to other rules, so `abort` must not apply it to the active ones.
         boolean isFinal =
                 streamId.equals(active.id()) && active.findLatestTokenPolicy().isPresent();
-        return isFinal
-                ? next
-                : new RuleSetState(next.tokenPolicy, next.active, next.candidate, checkpointLowerBound, change);
+        if (isFinal) {
+            return next;
+        }
+        // The correction of a policy that was deployed with rules is discarded with those rules too.
+        TokenPolicyChange applied = isPolicyPending() && !restrictsOtherVersions(change.requested(), streamId)
+                ? new TokenPolicyChange(change.previous(), change.requested(), streamId, null)
+                : change;
+        return new RuleSetState(next.tokenPolicy, next.active, next.candidate, checkpointLowerBound, applied);
+    }
+
+    /** Discards a held change of the policy, and restores the record of a pending change that preceded it. */
+    RuleSetState withoutHeldPolicyChange() {
+        TokenPolicyChange held = getHeldPolicyChange();
+        if (held == null) {
+            return this;
+        }
+        TokenPolicyChange pending = active.findLatestTokenPolicy()
+                .filter(activePolicy -> held.previousStreamId() != null)
+                .map(activePolicy -> new TokenPolicyChange(activePolicy, tokenPolicy, held.previousStreamId(), null))
+                .orElse(null);
+        return new RuleSetState(tokenPolicy, active, candidate, checkpointLowerBound, pending);
     }
 
     /**
@@ -309,6 +351,7 @@ public record RuleSetState(
         changes.remove(RuleSetRecord.TABLE.getKey(getName()));
         changes.remove(Migration.TABLE.getKey(getName()));
         changes.remove(TokenPolicyChange.TABLE.getKey(getName()));
+        changes.remove(TokenPolicyHistory.TABLE.getKey(getName()));
         listStreams().forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
     }
 

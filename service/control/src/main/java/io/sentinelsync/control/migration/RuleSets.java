@@ -141,15 +141,24 @@ public final class RuleSets {
             MetadataView metadataView, String name, DeployRequest request, long connectionCount, boolean isRollback) {
         SyncRules rules = compileRequest(name, request);
         Optional<RuleSetState> initial = RuleSetState.findIn(metadataView, name);
-        Optional<StreamRecord> existing = initial.flatMap(state -> methods.findStreamWithRules(state, rules));
+        Optional<StreamRecord> existing = initial.flatMap(state -> methods.findReusableStream(state, request, rules));
+        TokenPolicyHistory policyHistory = initial.map(state -> methods.readPolicyHistory(metadataView, state))
+                .orElse(TokenPolicyHistory.EMPTY);
         if (initial.isPresent() && existing.isEmpty()) {
-            Decision decision = methods.decideMethod(metadataView, initial.get(), request, false);
+            methods.checkEarlierPolicy(initial.get(), policyHistory, request, rules);
+            Decision decision = methods.decideMethod(metadataView, initial.get(), request, rules, false);
             if (decision.rules() != null) {
                 return changeInPlace(
-                        initial.get(), decision.rules(), decision.plan().holdReason(), listWarnings(rules), isRollback);
+                        initial.get(),
+                        policyHistory.withPolicy(
+                                rules.getFingerprint(), initial.get().tokenPolicy()),
+                        decision.rules(),
+                        decision.plan().holdReason(),
+                        listWarnings(rules),
+                        isRollback);
             }
         }
-        return deployStream(name, request, connectionCount, initial, existing, rules);
+        return deployStream(name, request, connectionCount, initial, policyHistory, existing, rules);
     }
 
     private SyncRules compileRequest(String name, DeployRequest request) {
@@ -164,6 +173,7 @@ public final class RuleSets {
 
     private DeployResult changeInPlace(
             RuleSetState initial,
+            TokenPolicyHistory policyHistory,
             StreamRules rules,
             @Nullable String holdReason,
             List<String> warnings,
@@ -171,6 +181,7 @@ public final class RuleSets {
         String name = initial.getName();
         Transition transition = updateRuleSet(
                 name,
+                policyHistory,
                 (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
                         .orElseThrow(() -> createConcurrentChangeError(name))
@@ -211,6 +222,7 @@ public final class RuleSets {
             DeployRequest request,
             long connectionCount,
             Optional<RuleSetState> initial,
+            TokenPolicyHistory policyHistory,
             Optional<StreamRecord> existing,
             SyncRules rules) {
         List<String> warnings = listWarnings(rules);
@@ -233,7 +245,8 @@ public final class RuleSets {
                         state -> !state.tokenPolicy().equals(policy))
                 .map(state -> userSampler.apply(name))
                 .orElse(List.of());
-        Transition transition = updateRuleSet(name, (metadataView, current) -> {
+        TokenPolicyHistory nextHistory = policyHistory.withPolicy(rules.getFingerprint(), policy);
+        Transition transition = updateRuleSet(name, nextHistory, (metadataView, current) -> {
             if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
                 throw createConcurrentChangeError(name);
             }
@@ -293,7 +306,7 @@ public final class RuleSets {
             return new CommandResult(result.message(), result.holdReason(), result.nextStep());
         }
         List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
-        Transition transition = updateRuleSet(name, (metadataView, current) -> {
+        Transition transition = updateRuleSet(name, null, (metadataView, current) -> {
             RuleSetState state = getState(metadataView, name);
             if (!Objects.equals(state.policyChange(), initial.policyChange())) {
                 throw createConcurrentChangeError(name);
@@ -331,8 +344,11 @@ public final class RuleSets {
         eventLog.recordEvent(ServerError.RULE_SET_DELETED, null, "Deleted ruleSet=%s.".formatted(name));
     }
 
+    /** Commits the result of {@code updater} together with {@code policyHistory}, unless that is null. */
     private Transition updateRuleSet(
-            String name, BiFunction<MetadataView, Optional<RuleSetState>, RuleSetState> updater) {
+            String name,
+            @Nullable TokenPolicyHistory policyHistory,
+            BiFunction<MetadataView, Optional<RuleSetState>, RuleSetState> updater) {
         var transition = new AtomicReference<Transition>();
         metadata.update((metadataView, changes) -> {
                     Optional<RuleSetState> current = RuleSetState.findIn(metadataView, name);
@@ -341,6 +357,9 @@ public final class RuleSets {
                         next = next.withoutRevisionPolicies();
                     }
                     next.writeTo(metadataView, changes);
+                    if (policyHistory != null) {
+                        policyHistory.writeTo(name, metadataView, changes);
+                    }
                     transition.set(new Transition(current.orElse(null), next));
                 })
                 .join();
@@ -430,21 +449,19 @@ public final class RuleSets {
      * @param isNewStream whether the deployment has created that stream
      */
     private static RuleSetState requestPolicy(
-            RuleSetState state,
+            RuleSetState current,
             TokenPolicy policy,
             StreamId streamId,
             boolean isNewStream,
             List<RequestContext> users) {
-        TokenPolicyChange held = state.getHeldPolicyChange();
+        TokenPolicyChange held = current.getHeldPolicyChange();
+        RuleSetState state = current.withoutHeldPolicyChange();
         if (policy.equals(state.tokenPolicy())) {
-            if (isNewStream
-                    && state.isPolicyTiedToRules()
-                    && state.active().findLatestTokenPolicy().isPresent()) {
+            if (isNewStream && state.isPolicyPending()) {
                 // The active rules do not have this policy yet, so `abort` must still undo it.
                 return state;
             }
-            boolean isUnchanged = held == null
-                    && !isNewStream
+            boolean isUnchanged = !isNewStream
                     && state.getLatestVersion().findLatestTokenPolicy().isEmpty();
             return isUnchanged ? state : finalizePolicy(state).withTokenPolicy(policy, streamId);
         }
@@ -465,7 +482,7 @@ public final class RuleSets {
                 && (state.candidate() != null || state.isChangingInPlace())
                 && !metadataView.isEnabled(FeatureLevel.LEVEL_5)) {
             throw state.createConflict(
-                    "needs featureLevel=5 to change the audience or the required claim while its rules change. Remedy: upgrade every node, or complete one change before you deploy the other.");
+                    "needs featureLevel=5 to change the audience or the required claim while its rules change, or to accept further tokens after a change in place. Remedy: upgrade every node, or first complete a change of the rules with --migrate.");
         }
     }
 

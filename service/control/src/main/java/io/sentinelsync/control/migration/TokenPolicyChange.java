@@ -1,5 +1,6 @@
 package io.sentinelsync.control.migration;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.cluster.metadata.MetadataTable;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -16,14 +17,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param streamId the stream that was deployed with the change; it receives no users while the change is held
  * @param holdReason why {@code previous} is still in effect; null once {@code requested} is
+ * @param previousStreamId while the change is held, the stream that was deployed with {@code previous}, if
+ *     {@code abort} can still undo that policy
  */
 public record TokenPolicyChange(
         TokenPolicy previous,
         TokenPolicy requested,
         @Nullable StreamId streamId,
-        @Nullable String holdReason) {
+        @Nullable String holdReason,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StreamId previousStreamId) {
     public static final MetadataTable<TokenPolicyChange> TABLE =
             new MetadataTable<>("token-policy-changes", TokenPolicyChange.class);
+
+    public TokenPolicyChange(
+            TokenPolicy previous, TokenPolicy requested, @Nullable StreamId streamId, @Nullable String holdReason) {
+        this(previous, requested, streamId, holdReason, null);
+    }
 
     /** Returns the change from {@code previous} to {@code requested}, which is held if it locks out any of {@code users}. */
     static TokenPolicyChange checkChange(
@@ -60,6 +69,10 @@ public record TokenPolicyChange(
 
     TokenPolicyChange withConfirmation() {
         return new TokenPolicyChange(previous, requested, streamId, null);
+    }
+
+    TokenPolicyChange withPreviousStream(@Nullable StreamId newStreamId) {
+        return new TokenPolicyChange(previous, requested, streamId, holdReason, newStreamId);
     }
 
     private static boolean acceptsToken(TokenPolicy policy, JsonNode claims) {

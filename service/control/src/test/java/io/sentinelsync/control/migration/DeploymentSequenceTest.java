@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences of operator commands, with the planner running between them. A move takes 10 s and the rollback window 60 s. */
 class DeploymentSequenceTest {
@@ -68,9 +67,6 @@ class DeploymentSequenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The next deployment forgets the correction; see journal/bug-abort-keeps-corrected-audience.md",
-            withExceptions = AssertionError.class)
     void restoresAudienceAtAbortAfterCorrectedAudienceAndRules() {
         connectedAudiences = List.of();
         deployRules("second", "feild");
@@ -80,6 +76,114 @@ class DeploymentSequenceTest {
         applyAction("abort");
 
         assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abort", "deployment", "confirm"})
+    void restoresAudienceAtAbortAfterAFurtherAudienceWasHeld(String endOfHold) {
+        connectedAudiences = List.of();
+        deployRules("second", "mobile");
+        runSeconds(4);
+        connectedAudiences = List.of("mobile");
+        assertThat(deployRules("second", "tablet").holdReason()).isNotNull();
+        if (endOfHold.equals("deployment")) {
+            deployRules("second", "mobile");
+        } else {
+            applyAction(endOfHold);
+        }
+        deployRules("third");
+
+        applyAction("abort");
+        runSeconds(20);
+
+        assertThat(listVersionsOpenTo("north")).containsExactly(1);
+    }
+
+    @Test
+    void restoresAudienceAtAbortOfHeldRulesThatReplacedTheRulesOfThatAudience() {
+        connectedAudiences = List.of();
+        deployRules("second", "north", "mobile");
+        connectedAudiences = List.of("north");
+        assertThat(deployRules("third", "tablet").holdReason()).isNotNull();
+
+        applyAction("abort");
+
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @Test
+    void restoresNoAudienceAtAbortThatACorrectionRemoved() {
+        connectedAudiences = List.of();
+        deployRules("second", "north", "mobile");
+        deployRules("second", "mobile");
+        deployRules("third", "mobile");
+
+        applyAction("abort");
+
+        assertThat(listVersionsOpenTo("north")).isEmpty();
+    }
+
+    @Test
+    void doesNotOpenPreviousRulesToAudienceOfEndedMigration() {
+        deployRules("restricted", "north", "contractors");
+        runSeconds(100);
+        deployRules("later");
+        runSeconds(100);
+        assertThat(getState().candidate()).isNull();
+
+        assertThatThrownBy(() -> ruleSets.planDeployment("north", createRequest("good")))
+                .hasMessageContaining("must name its values");
+        assertThatThrownBy(() -> deployRules("good")).hasMessageContaining("must name its values");
+
+        deployRules("good", "north");
+        runSeconds(100);
+        assertThat(listVersionsOpenTo("north")).containsExactly(4);
+        assertThat(listVersionsOpenTo("contractors")).isEmpty();
+    }
+
+    @Test
+    void opensPreviousRulesToAudienceThatTheDeploymentNames() {
+        deployRules("restricted", "north", "contractors");
+        runSeconds(100);
+
+        deployRules("good", "north", "contractors");
+
+        assertThat(listVersionsOpenTo("contractors")).containsExactly(2, 3);
+    }
+
+    @Test
+    void keepsRemovedAudienceRemovedWhenPreviousRulesAreDeployed() {
+        deployRules("good", "north", "contractors");
+        deployRules("second", "north");
+        runSeconds(100);
+
+        deployRules("good");
+
+        assertThat(getAudiences()).containsExactly("north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "contractors"})
+    void doesNotOpenAbortedRulesToTheRestoredAudience(String connectedAudience) {
+        deployRules("good", "north", "contractors");
+        connectedAudiences = List.of(connectedAudience);
+        deployRules("unrestricted", "north");
+        applyAction("abort");
+        runSeconds(1);
+
+        assertThatThrownBy(() -> deployRules("unrestricted")).hasMessageContaining("must name its values");
+    }
+
+    @Test
+    void doesNotOpenPreviousRulesToAddedAudienceAfterRestore() {
+        deployRules("restricted", "north", "contractors");
+        runSeconds(100);
+        MetadataView backup = MetadataBackup.parseExport(MetadataBackup.exportMetadata(metadata.getView()));
+        ruleSets.deleteRuleSet("north");
+        metadata.update((current, changes) -> RuleSetRestore.restoreRuleSets(backup, Map.of(), current, changes))
+                .join();
+
+        assertThatThrownBy(() -> deployRules("good")).hasMessageContaining("must name its values");
     }
 
     @Test

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's commands around changes in place. */
 class InPlaceCommandTest {
@@ -124,12 +126,94 @@ class InPlaceCommandTest {
         assertThat(getState().tokenPolicy().audiences()).containsExactly("other");
     }
 
-    @Test
-    void opensNoEarlierRevisionToALaterAudience() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void opensNoEarlierRevisionToALaterAudience(int publishedRevision) {
         setFeatureLevel(FeatureLevel.LEVEL_5);
         deployRules("second");
+        metadata.update(getState().updateHistory(history -> history.withPublished(publishedRevision))::writeTo)
+                .join();
+        DeployRequest request = createRequest("second", List.of("north", "mobile"), false);
+
+        assertThat(ruleSets.planDeployment("north", request).method()).isEqualTo(Method.MIGRATION);
+        assertThat(ruleSets.deployRules("north", request, 0).streamCreated()).isTrue();
+
+        StreamRecord active = getState().active();
+        assertThat(active.listRules())
+                .map(rules -> active.findTokenPolicy(rules.revision()).orElseThrow())
+                .containsOnly(TokenPolicy.ofAudience("north"));
+        assertThat(getState().getDeployedPolicy(getState().candidate().stream()).audiences())
+                .containsExactly("north", "mobile");
+        assertThat(active.history().rollbackText()).isNull();
+        assertThat(ruleSets.deployRules("north", request, 0).changed()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rollback", "abort", "pause"})
+    void opensNoChangedStreamToAudienceOfDiscardedMigration(String action) {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("second");
+        ruleSets.deployRules("north", createRequest("third", List.of("north", "mobile"), false), 0);
+        applyAction(action);
 
         ruleSets.deployRules("north", createRequest("second", List.of("north", "mobile"), false), 0);
+
+        assertThat(getState().active().findLatestTokenPolicy()).contains(TokenPolicy.ofAudience("north"));
+        assertThat(getState().candidate().stream().rulesText()).contains("second");
+    }
+
+    @Test
+    void migratesChangedStreamToRemoveARequiredClaimButNotToAddOne() {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("second");
+        String rules = getState().active().rulesText();
+
+        assertThat(Stream.of("staff=true", "")
+                        .map(claim -> new DeployRequest(rules, null, null, claim, false, false, null, null, false))
+                        .map(request ->
+                                ruleSets.deployRules("north", request, 0).streamCreated()))
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void refusesConfirmationThatOpensChangedStreamToAFurtherAudience() {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("second");
+        var held = new TokenPolicyChange(getState().tokenPolicy(), TokenPolicy.ofAudience("mobile"), null, "Held.");
+        metadata.update(getState().withPolicyChange(held)::writeTo).join();
+
+        assertThatThrownBy(() -> applyAction("confirm")).hasMessageContaining("rows of earlier rules");
+    }
+
+    @Test
+    void refusesFurtherAudienceOfChangedStreamBelowFeatureLevel5() {
+        deployRules("second");
+        metadata.update(getState().updateHistory(history -> history.withPublished(1))::writeTo)
+                .join();
+
+        assertThatThrownBy(() -> ruleSets.deployRules("north", createRequest("second", List.of("other"), false), 0))
+                .hasMessageContaining("featureLevel=5");
+    }
+
+    @Test
+    void refusesChangeInPlaceToRulesThatPrecedeAnAddedAudience() {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("second");
+        ruleSets.deployRules("north", createRequest("second", List.of("north", "mobile"), false), 0);
+        metadata.update(new RuleSetState(getState().tokenPolicy(), getState().getLatestVersion(), null, 0)::writeTo)
+                .join();
+
+        assertThatThrownBy(() -> deployRules("first")).hasMessageContaining("must name its values");
+    }
+
+    @Test
+    void keepsPolicyOfEarlierRevisionUntilTheLaterOneIsPublished() {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("second");
+        String rules = getState().active().rulesText();
+
+        ruleSets.deployRules(
+                "north", new DeployRequest(rules, null, null, "staff=true", false, false, null, null, false), 0);
 
         assertThat(getState().active().tokenPolicies()).isEqualTo(Map.of(0, TokenPolicy.ofAudience("north")));
         assertThat(getState()
