@@ -27,7 +27,7 @@ final class RecoveryFence {
     private final StreamId streamId;
 
     /** Stays set when the members' disks verify the log, because they do not show that the counter is current. */
-    private final boolean needsClockFence;
+    private final boolean startedUnverified;
 
     /** Completes with the fence's checkpoint ID, or with 0 if the log is complete. */
     private @Nullable CompletableFuture<Long> attempt;
@@ -39,7 +39,7 @@ final class RecoveryFence {
         this.sentinel = sentinel;
         this.log = log;
         this.streamId = streamId;
-        needsClockFence = log.isRecoveryUnverified() && metadata.getView().isEnabled(FeatureLevel.LEVEL_5);
+        startedUnverified = log.isRecoveryUnverified();
     }
 
     /**
@@ -50,7 +50,7 @@ final class RecoveryFence {
      */
     OptionalLong findLowerBoundId(boolean hasObservedBarrier) {
         OptionalLong fenceId = findFenceId();
-        if (!needsClockFence || fenceId.isEmpty()) {
+        if (!needsClockFence() || fenceId.isEmpty()) {
             return fenceId;
         }
         if (clockAttempt == null ? hasObservedBarrier : clockAttempt.isCompletedExceptionally()) {
@@ -69,8 +69,13 @@ final class RecoveryFence {
      */
     boolean allowsProofByDisks(long checkpointId, boolean hasObservedBarrier, boolean isSuspended) {
         boolean hasSourceEvidence = hasObservedBarrier
-                && (!needsClockFence || getResult(clockAttempt).isPresent());
+                && (!needsClockFence() || getResult(clockAttempt).isPresent());
         return !LostCounters.mayExceed(metadata.getView(), checkpointId) && (isSuspended || hasSourceEvidence);
+    }
+
+    /** Restored metadata can reach the level only after this leader has started. */
+    private boolean needsClockFence() {
+        return startedUnverified && metadata.getView().isEnabled(FeatureLevel.LEVEL_5);
     }
 
     private OptionalLong findFenceId() {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.SentinelClient;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All members have restarted, and their disks agree with each other. */
 class RecoveryFenceTest {
@@ -18,14 +20,40 @@ class RecoveryFenceTest {
     private static final long HEAD_ID = CheckpointIds.fromCounter(50);
 
     private final FakeMetadata metadata = new FakeMetadata();
-    private final RecoveryFence fence = new RecoveryFence(
-            metadata,
-            Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> completedFuture(CLOCK_ID)),
-            Reflection.newProxy(
-                    ReplicatedLog.class,
-                    (proxy, method, arguments) ->
-                            method.getName().equals("proveLogComplete") ? completedFuture(true) : (Object) true),
-            new StreamId(7));
+    private final RecoveryFence fence = createFence(metadata);
+
+    private static RecoveryFence createFence(FakeMetadata metadata) {
+        return new RecoveryFence(
+                metadata,
+                Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> completedFuture(CLOCK_ID)),
+                Reflection.newProxy(
+                        ReplicatedLog.class,
+                        (proxy, method, arguments) ->
+                                method.getName().equals("proveLogComplete") ? completedFuture(true) : (Object) true),
+                new StreamId(7));
+    }
+
+    @Test
+    void movesAboveClockOnceRestoredMetadataReachesLevelFive() {
+        var restored = new FakeMetadata(FeatureLevel.LEVEL_4);
+        RecoveryFence restoredFence = createFence(restored);
+        restoredFence.findLowerBoundId(true);
+
+        restored.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_5));
+
+        assertThat(restoredFence.findLowerBoundId(true)).hasValue(CLOCK_ID);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node that has not returned can run a release without clock fences",
+            withExceptions = AssertionError.class)
+    void publishesOnlyAboveClockAtLevelFour() {
+        assertThat(createFence(new FakeMetadata(FeatureLevel.LEVEL_4))
+                        .findLowerBoundId(true)
+                        .orElse(CLOCK_ID))
+                .isEqualTo(CLOCK_ID);
+    }
 
     @Test
     void publishesOnlyAboveClockAndAfterBarrier() {
