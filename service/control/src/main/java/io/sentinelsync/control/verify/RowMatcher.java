@@ -3,6 +3,8 @@ package io.sentinelsync.control.verify;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.DiskBudget;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rocksdb.RocksBatch;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.rocksdb.RocksFamily;
@@ -10,13 +12,16 @@ import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.RowKey;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +35,24 @@ final class RowMatcher implements AutoCloseable {
     private static final int EXPECTED_TAG = 1;
     private static final int STORED_TAG = 2;
 
+    private static final long SPACE_CHECK_INTERVAL_BYTES = 1 << 20;
+
+    /** Covers the flushes and compactions that can follow a check of the free space. */
+    private static final long MAX_PENDING_BYTES = 512 << 20;
+
+    private final AtomicLong writtenBytes = new AtomicLong();
+    private final LongSupplier availableBytes;
     private final Path directory;
     private final RocksStore database;
 
     /** Deletes what a crashed verification left in {@code directory}. */
     RowMatcher(RocksResources resources, Path directory) {
+        this(resources, directory, () -> readAvailableBytes(directory.toFile()));
+    }
+
+    /** {@code availableBytes} returns the free space above the disk reserve. */
+    RowMatcher(RocksResources resources, Path directory, LongSupplier availableBytes) {
+        this.availableBytes = availableBytes;
         this.directory = directory;
         RocksStore.deleteDirectory(directory);
         database = RocksStore.open(resources, directory, List.of());
@@ -116,16 +134,35 @@ final class RowMatcher implements AutoCloseable {
     }
 
     private void putRecord(String bucket, Bytes rowKey, int tag, BinaryWriter value) {
+        byte[] keyBytes = new BinaryWriter()
+                .writeBytes(rowKey)
+                .writeString(bucket)
+                .writeByte(tag)
+                .toArray();
+        byte[] valueBytes = value.toArray();
+        checkDiskSpace(keyBytes.length + valueBytes.length);
         try (RocksBatch batch = database.createBatch()) {
-            batch.put(
-                    RocksFamily.DEFAULT,
-                    new BinaryWriter()
-                            .writeBytes(rowKey)
-                            .writeString(bucket)
-                            .writeByte(tag)
-                            .toArray(),
-                    value.toArray());
+            batch.put(RocksFamily.DEFAULT, keyBytes, valueBytes);
             batch.commit();
+        }
+    }
+
+    private static long readAvailableBytes(File directory) {
+        long totalBytes = directory.getTotalSpace();
+        // A file system that does not report its size returns 0.
+        return totalBytes == 0
+                ? Long.MAX_VALUE
+                : directory.getUsableSpace() - DiskBudget.computeReserveBytes(totalBytes);
+    }
+
+    private void checkDiskSpace(int recordBytes) {
+        long totalBytes = writtenBytes.addAndGet(recordBytes);
+        if (totalBytes % SPACE_CHECK_INTERVAL_BYTES < recordBytes
+                && availableBytes.getAsLong() < Math.min(totalBytes, MAX_PENDING_BYTES)) {
+            throw new ServiceException(
+                    VerificationError.VERIFICATION_NOT_POSSIBLE,
+                    "The temporary files in directory=%s could reach the disk reserve after writtenBytes=%d. Remedy: use a node with more free space, or compare only the replicas."
+                            .formatted(directory, totalBytes));
         }
     }
 }

@@ -19,6 +19,7 @@ import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.feed.Feeds;
@@ -57,6 +58,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     private final ExecutorService feedExecutor =
             Executors.newSingleThreadExecutor(DaemonThreads.createFactory("verify-feed"));
     private final PartitionFeed feed;
+    private final RulesRevisions initialRevisions;
     private volatile StreamHead followedHead;
     private volatile @Nullable ServiceException feedFailure;
 
@@ -70,6 +72,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         };
         evaluator = new DocumentEvaluator(rules::evaluateDocument, unusedEpoch, unusedEpoch);
         followedHead = feeds.readLatestHead(streamId).join();
+        initialRevisions = followedHead.rules();
         if (followedHead.state() != StreamState.STREAMING) {
             throw new ServiceException(
                     VerificationError.VERIFICATION_NOT_POSSIBLE,
@@ -114,6 +117,13 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     /** Call after both scans. Describes each difference, and returns the number of rows that were excluded. */
     long compareRows(Consumer<String> onDifference) throws InterruptedException {
         awaitFreshCheckpoint();
+        // A new document that only the earlier rules select has no operation.
+        if (!followedHead.rules().equals(initialRevisions)) {
+            throw new ServiceException(
+                    VerificationError.VERIFICATION_NOT_POSSIBLE,
+                    "The rules of streamId=%s were changed in place during the verification. Remedy: repeat it."
+                            .formatted(streamId));
+        }
         return matcher.compareRows(onDifference);
     }
 
@@ -121,9 +131,14 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     public CompletableFuture<?> onBatch(FeedEntry merged) {
         return CompletableFuture.runAsync(
                 () -> {
-                    merged.operations()
-                            .forEach(operation -> matcher.addChangedRow(operation.bucket(), operation.rowKey()));
-                    followedHead = merged.head();
+                    checkFeed();
+                    try {
+                        merged.operations()
+                                .forEach(operation -> matcher.addChangedRow(operation.bucket(), operation.rowKey()));
+                        followedHead = merged.head();
+                    } catch (ServiceException e) {
+                        onFailure(e);
+                    }
                 },
                 feedExecutor);
     }

@@ -122,7 +122,7 @@ public final class VerificationService implements AutoCloseable {
         SyncRules rules = stream.compileRules(stream.getLatestRules(), database);
         try (var matcher = new RowMatcher(resources, scratchDirectory);
                 var comparison = new SourceComparison(source, feeds, stream.id(), rules, matcher)) {
-            // A change that starts later is harmless, because the comparison excludes every row with an operation.
+            // The comparison itself detects a change that starts later.
             if (feeds.readLatestHead(stream.id()).join().rules().published()
                     != stream.getLatestRules().revision()) {
                 throw new ServiceException(

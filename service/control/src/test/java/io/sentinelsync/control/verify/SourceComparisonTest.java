@@ -1,6 +1,7 @@
 package io.sentinelsync.control.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.core.Bytes;
@@ -20,6 +21,7 @@ import io.sentinelsync.source.Source;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.feed.Feeds;
@@ -52,6 +54,7 @@ class SourceComparisonTest {
     private final List<Operation> pendingOperations = new ArrayList<>();
     private PartitionListener listener;
     private long counter = 10;
+    private RulesRevisions revisions = RulesRevisions.INITIAL;
 
     @Test
     void namesMissingStaleAndSurplusRowsButNotRowsThatChangedOrCameFromALaggingServer(@TempDir Path directory)
@@ -83,6 +86,32 @@ class SourceComparisonTest {
                                 .startsWith("table=jobs id=surplus")
                                 .endsWith("no source document yields it"));
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void reportsNoDifferenceIfRulesChangeDuringScan(@TempDir Path directory) throws InterruptedException {
+        chunks.add(createChunk(100, "filtered=1"));
+        List<String> differences = new ArrayList<>();
+        try (var resources = new RocksResources(16 << 20);
+                var matcher = new RowMatcher(resources, directory.resolve("matcher"));
+                var comparison = new SourceComparison(createSource(), createFeeds(), new StreamId(1), RULES, matcher)) {
+            comparison.scanSource(documentCount -> revisions = new RulesRevisions(1, 1));
+
+            assertThatThrownBy(() -> comparison.compareRows(differences::add)).hasMessageContaining("changed in place");
+        }
+        assertThat(differences).isEmpty();
+    }
+
+    @Test
+    void stopsBeforeRowsCanReachDiskReserve(@TempDir Path directory) {
+        try (var resources = new RocksResources(16 << 20);
+                var matcher = new RowMatcher(resources, directory.resolve("matcher"), () -> 3 << 20)) {
+            Bytes rowKey = Bytes.wrap(new byte[1 << 20]);
+            matcher.addStoredRow("first", rowKey, 0);
+            matcher.addStoredRow("second", rowKey, 0);
+
+            assertThatThrownBy(() -> matcher.addStoredRow("third", rowKey, 0)).hasMessageContaining("disk reserve");
+        }
     }
 
     /**
@@ -125,7 +154,7 @@ class SourceComparisonTest {
     }
 
     private StreamHead createHead() {
-        return new StreamHead(new LogPosition(counter, 0), 0, counter << 16, counter, StreamState.STREAMING);
+        return new StreamHead(new LogPosition(counter, 0), 0, counter << 16, counter, StreamState.STREAMING, revisions);
     }
 
     private static List<Operation> createPuts(String... documents) {
