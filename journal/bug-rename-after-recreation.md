@@ -6,8 +6,8 @@ Found by an independent model tester.
 
 **Cause.** A cursor lists the collections only when it meets an unknown name, so it had never seen the new identity under the replicated name.
 
-**Fix.** If that listing lacks a replicated name of the previous one, the unknown name is watched. It is reported once its identity appears under a replicated name.
+**Fix.** If that listing lacks a replicated name of an earlier one, the unknown name is watched. It is reported once its identity appears under a replicated name.
 
 **Tests.** `RenameDetectorTest.reportsTemporaryNameOfCollectionThatWasRecreatedAfterLastListing` and `ignoresNewCollectionAfterDropOfSelectedOne`.
 
-**Cost.** After a replicated collection is dropped, the next new collection can cost up to 1,000 listings and one reopen of the cursor.
+**Cost.** After a replicated collection is dropped, new collections can cost up to 1,000 listings and one reopen of the cursor.

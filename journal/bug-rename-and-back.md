@@ -13,9 +13,7 @@ verifying after each pause would scan the whole source.
 
 **What remains.**
 
-- A temporary name that existed when the cursor opened, or that has since denoted another collection, is not examined.
-- A name that still exists is not attributed to a [recreated collection](bug-rename-after-recreation.md) if the cursor lists the collections between the rename and the first write.
-- Deletes alone are found only by the periodic probe, so answers can precede them.
+- [Some uses of a temporary name](bug-undetected-reversed-renames.md) leave no evidence that a cursor reads.
 - If the source refuses `$nin` in a change stream, the cursor selects by name as before. Only the simulator has been tested.
 
 **Tests.** `RenameDetectorTest`, `SourceAdapterIT.reportsWritesUnderTemporaryNameButNotThoseOfDroppedCollection`.

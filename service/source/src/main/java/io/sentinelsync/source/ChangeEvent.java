@@ -1,7 +1,10 @@
 package io.sentinelsync.source;
 
+import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
 import java.util.List;
+import org.bson.BsonArray;
+import org.bson.BsonBinary;
 import org.jspecify.annotations.Nullable;
 
 /** An event of a {@link ChangeCursor}. Documents are BSON post-images as of the write, and null after a delete. */
@@ -15,6 +18,24 @@ public sealed interface ChangeEvent {
             String collection, DocumentKey key, @Nullable Bytes document, boolean isInsert) implements ChangeEvent {
         public DocumentChange(String collection, DocumentKey key, @Nullable Bytes document) {
             this(collection, key, document, false);
+        }
+
+        /**
+         * Reports that {@code key} was deleted under a name that {@code collection} may have had. The event deletes an array with the
+         * key's bytes, which cannot be an {@code _id}, so earlier releases store it and apply it without effect.
+         */
+        public static DocumentChange createPossibleDelete(String collection, DocumentKey key) {
+            var array = new BsonArray(List.of(new BsonBinary(key.bytes().toArray())));
+            return new DocumentChange(collection, DocumentKey.fromBsonValue(array), null);
+        }
+
+        /** Returns the key that was passed to {@link #createPossibleDelete}, or null for any other event. */
+        public @Nullable DocumentKey findPossiblyDeletedKey() {
+            return document == null
+                            && key.bytes().array()[key.bytes().offset()] == KeyTags.ARRAY
+                            && Iterables.getFirst(key.toBsonValue().asArray(), null) instanceof BsonBinary binary
+                    ? new DocumentKey(Bytes.wrap(binary.getData()))
+                    : null;
         }
     }
 

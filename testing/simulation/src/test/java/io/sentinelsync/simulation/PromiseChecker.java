@@ -246,7 +246,7 @@ final class PromiseChecker {
 
     private List<RowChange> computeChanges(Commit write) {
         List<RowChange> changes = new ArrayList<>();
-        if (write.dataEvent instanceof ChangeEvent.DocumentChange event) {
+        if (write.dataEvent instanceof ChangeEvent.DocumentChange event && event.findPossiblyDeletedKey() == null) {
             int id = event.key().toBsonValue().asNumber().intValue();
             Map<RowId, String> before =
                     computeRows(event.collection(), write.parent.findDocument(event.collection(), id));

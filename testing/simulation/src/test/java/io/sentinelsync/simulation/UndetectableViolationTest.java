@@ -1,11 +1,30 @@
 package io.sentinelsync.simulation;
 
+import io.sentinelsync.source.Chunk;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source delivers exactly the events of another, valid history, so the stream publishes that history. */
 class UndetectableViolationTest extends ScenarioTestBase {
+    @Test
+    @ExpectedToFail(
+            value = "A query between a rename and its reversal returns what an empty range does.",
+            withExceptions = PromiseChecker.Violation.class)
+    void keepsRowsOfCollectionThatHadAnotherNameOnlyBetweenLookups() {
+        String identity = source.getLastCommit().collections.get(ORDERS).identity();
+        var readCount = new AtomicInteger();
+        simulation.workers.forEach(worker ->
+                worker.chunkTransform = chunk -> !chunk.documents().isEmpty() && readCount.incrementAndGet() == 3
+                        ? new Chunk(chunk.sentinel(), List.of(), chunk.coveredRange(), chunk.remainingRange(), identity)
+                        : chunk);
+        source.invalidateStreams();
+
+        assertAnswerEqualsSource();
+    }
+
     @Test
     @ExpectedToFail(
             value = "No event shows that another was omitted (A4).",

@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.source.ChangeEvent.Discontinuity;
+import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,6 +207,55 @@ class UnreportedChangeTest extends ScenarioTestBase {
     }
 
     @Test
+    void answersAfterDeleteUnderTemporaryName() {
+        deleteUnderTemporaryName(80);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterDeleteUnderTemporaryNameOfKeyThatOnlyAnUnmergedChunkHas() {
+        source.maxReadLagCommits = 0;
+        source.putDocument(ORDERS, 150, FIRST_OWNER, false);
+        source.getLastCommit().dataEvent = new Discontinuity("A write has no event.", List.of(ORDERS));
+        simulation.workers.forEach(worker -> worker.chunkTransform = chunk -> {
+            if (chunk.documents().stream().anyMatch(document -> document.key().equals(createKey(150)))) {
+                deleteUnderTemporaryName(150);
+            }
+            return chunk;
+        });
+
+        assertAnswerEqualsSource();
+        assertThat(source.getLastCommit().findDocument(ORDERS, 150)).isNull();
+    }
+
+    @Test
+    void scansNothingAfterPossibleDeleteOfUnknownKey() {
+        source.invalidateStreams();
+        source.getLastCommit().dataEvent = DocumentChange.createPossibleDelete(ORDERS, createKey(150));
+
+        assertConvergesWithoutResnapshot();
+    }
+
+    @Test
+    void keepsRowsOfCollectionThatHadAnotherNameDuringOneRead() {
+        var readCount = new AtomicInteger();
+        source.maxReadLagCommits = 0;
+        simulation.workers.forEach(worker ->
+                worker.chunkTransform = chunk -> !chunk.documents().isEmpty() && readCount.incrementAndGet() == 3
+                        ? new Chunk(
+                                chunk.sentinel(),
+                                List.of(),
+                                chunk.coveredRange(),
+                                chunk.remainingRange(),
+                                Chunk.ABSENT_IDENTITY)
+                        : chunk);
+        source.invalidateStreams();
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
     void answersNothingOnceSourceIsSharded() {
         failChecks(SourceError.SOURCE_SHARDED);
 
@@ -267,6 +320,15 @@ class UnreportedChangeTest extends ScenarioTestBase {
                 chunk.documents().subList(0, 1),
                 new KeyRange(chunk.coveredRange().start(), end),
                 new KeyRange(end, lastRange.end()));
+    }
+
+    private void deleteUnderTemporaryName(int id) {
+        source.deleteDocument(ORDERS, id);
+        source.getLastCommit().dataEvent = DocumentChange.createPossibleDelete(ORDERS, createKey(id));
+    }
+
+    private static DocumentKey createKey(int id) {
+        return DocumentKey.fromBsonValue(new BsonInt32(id));
     }
 
     private Reason findStall() {

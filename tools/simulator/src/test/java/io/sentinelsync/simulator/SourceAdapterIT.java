@@ -17,6 +17,7 @@ import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.KeyRange;
@@ -140,6 +141,42 @@ class SourceAdapterIT {
 
         assertThat(discontinuities).map(ChangeEvent.Discontinuity::collections).containsOnly(List.of("orders"));
         assertThat(discontinuities).allMatch(event -> event.reason().contains("renamed"));
+    }
+
+    @Test
+    void reportsDeleteUnderTemporaryName() {
+        expectsDiscontinuities = true;
+        getCollection("orders").insertOne(BsonDocument.parse("{_id: 1}"));
+        confirmBump();
+        DocumentKey key = observedKeys.iterator().next();
+        getCollection("orders").renameCollection(new MongoNamespace(EmbeddedSimulator.DATABASE, "renamed"));
+        getCollection("renamed").deleteOne(new BsonDocument());
+        getCollection("renamed").renameCollection(new MongoNamespace(EmbeddedSimulator.DATABASE, "orders"));
+
+        confirmBump();
+
+        // A node that has yet to apply the second rename lists the temporary name, which gives a discontinuity.
+        assertThat(DocumentChange.createPossibleDelete("orders", key).key())
+                .satisfiesAnyOf(
+                        expected -> assertThat(observedKeys).contains(expected),
+                        unused -> assertThat(discontinuities)
+                                .map(ChangeEvent.Discontinuity::collections)
+                                .contains(List.of("orders")));
+    }
+
+    @Test
+    void readsChunkWithIdentityOfItsCollection() {
+        getCollection("orders").insertOne(BsonDocument.parse("{_id: 1}"));
+        confirmBump();
+        Supplier<String> identityReader = () -> source.readChunk(STREAM, "orders", KeyRange.ALL, new BsonDocument(), 10)
+                .collectionIdentity();
+        retryUntil(() -> source.listCollections(FILTER)
+                .collections()
+                .contains(new CollectionInfo("orders", identityReader.get())));
+
+        getCollection("orders").renameCollection(new MongoNamespace(EmbeddedSimulator.DATABASE, "renamed"));
+
+        retryUntil(() -> Chunk.ABSENT_IDENTITY.equals(identityReader.get()));
     }
 
     @Test

@@ -8,6 +8,8 @@ import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.source.Chunk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker sends first for a chunk: the key of each document that has an index record, and that record's hash. The
@@ -20,6 +22,8 @@ import io.sentinelsync.sentinel.SentinelDocument;
  * @param scannedCount the number of documents that the source returned, with or without a record
  * @param rowBytes the heap that all rows of the chunk take on the leader
  * @param entries index keys in ascending order, each followed by its hash
+ * @param collectionIdentity see {@link Chunk#collectionIdentity}; also null from a worker of an earlier release. It is an optional
+ *     end of the message, which earlier releases do not read
  */
 public record ChunkDigest(
         NodeId worker,
@@ -29,7 +33,20 @@ public record ChunkDigest(
         int scannedCount,
         long sourceBytes,
         long rowBytes,
-        Bytes entries) {
+        Bytes entries,
+        @Nullable String collectionIdentity) {
+
+    public ChunkDigest(
+            NodeId worker,
+            long readId,
+            Bytes sentinel,
+            PendingRange range,
+            int scannedCount,
+            long sourceBytes,
+            long rowBytes,
+            Bytes entries) {
+        this(worker, readId, sentinel, range, scannedCount, sourceBytes, rowBytes, entries, null);
+    }
 
     public void writeTo(BinaryWriter writer) {
         range.writeTo(writer.writeString(worker.value()).writeLong(readId).writeBytes(sentinel));
@@ -37,6 +54,9 @@ public record ChunkDigest(
                 .writeVarLong(sourceBytes)
                 .writeVarLong(rowBytes)
                 .writeBytes(entries);
+        if (collectionIdentity != null) {
+            writer.writeString(collectionIdentity);
+        }
     }
 
     public static ChunkDigest readFrom(BinaryReader reader) {
@@ -48,7 +68,8 @@ public record ChunkDigest(
                 reader.readVarInt(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readBytes());
+                reader.readBytes(),
+                reader.hasRemaining() ? reader.readString() : null);
     }
 
     ParsedSentinel parseSentinel() {

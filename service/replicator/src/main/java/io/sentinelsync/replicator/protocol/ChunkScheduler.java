@@ -270,6 +270,13 @@ final class ChunkScheduler {
         }
     }
 
+    void discardChannel(int channel) {
+        ChunkScan scan = scans.get(channel);
+        if (scan != null) {
+            discardScan(scan);
+        }
+    }
+
     void discardScans() {
         List.copyOf(scans.values()).forEach(this::discardScan);
     }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares polls of the source's collections with those that the stream has scanned. Some sources report neither
@@ -81,6 +82,11 @@ final class CollectionCatalog {
 
     boolean hasIdentity(String collection) {
         return identities.containsKey(collection);
+    }
+
+    /** Returns whether {@code collection} has a recorded identity other than {@code identity}, unless that is unknown. */
+    boolean hasOtherIdentity(String collection, @Nullable String identity) {
+        return identity != null && !identity.equals(identities.getOrDefault(collection, identity));
     }
 
     /** Returns a view of the collections that have an identity or indexed documents. */

@@ -96,9 +96,7 @@ public final class DocumentEvaluator {
         List<StreamEvent> evaluated = new ArrayList<>(events.size());
         for (ChangeEvent event : events) {
             if (event instanceof ChangeEvent.DocumentChange change) {
-                EvaluatedDocument document =
-                        evaluateDocument(change.collection(), change.key(), change.document(), compression);
-                evaluated.add(change.isInsert() ? document.asInsert() : document);
+                evaluated.add(evaluateChange(change));
             } else if (event instanceof ChangeEvent.SentinelChange change) {
                 evaluated.add(parseSentinel(change));
             } else if (event instanceof ChangeEvent.Discontinuity discontinuity) {
@@ -111,6 +109,17 @@ public final class DocumentEvaluator {
             }
         }
         return evaluated;
+    }
+
+    private StreamEvent evaluateChange(ChangeEvent.DocumentChange change) {
+        DocumentKey deletedKey = change.findPossiblyDeletedKey();
+        if (deletedKey != null) {
+            return new StreamEvent.PossibleDelete(
+                    change.collection(), IndexKeys.encodeDocumentKey(change.collection(), deletedKey));
+        }
+        EvaluatedDocument document =
+                evaluateDocument(change.collection(), change.key(), change.document(), compression);
+        return change.isInsert() ? document.asInsert() : document;
     }
 
     static long combineHashes(long first, long second) {

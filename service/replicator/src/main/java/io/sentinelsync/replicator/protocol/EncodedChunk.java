@@ -66,7 +66,12 @@ public final class EncodedChunk {
                         chunk.coveredRange().start(), documents.get(count).key());
         // The copy of the sentinel keeps no reply of the source reachable.
         Bytes sentinel = chunk.sentinel();
-        source = new Chunk(sentinel == null ? null : Bytes.wrap(sentinel.toArray()), List.of(), keys, null);
+        source = new Chunk(
+                sentinel == null ? null : Bytes.wrap(sentinel.toArray()),
+                List.of(),
+                keys,
+                null,
+                chunk.collectionIdentity());
         compression = evaluator.getCompression();
         entries = entryWriter.toBytes();
         rows = rowWriter.toBytes();
@@ -86,7 +91,8 @@ public final class EncodedChunk {
                 scannedCount,
                 sourceBytes,
                 heapBytes,
-                entries);
+                entries,
+                source.collectionIdentity());
     }
 
     /**

@@ -39,6 +39,7 @@ final class SnapshotScanner {
     /** {@code isFinal} is true if no range was pending when the poll was requested, and it follows every discontinuity. */
     private record PendingPoll(long id, SentinelId lowWatermark, boolean isFinal) {}
 
+    private final IndexOverlay index;
     private final Sequencer sequencer;
     private final BarrierScheduler barriers;
     private final StreamEffects effects;
@@ -74,6 +75,7 @@ final class SnapshotScanner {
             Sequencer sequencer,
             BarrierScheduler barriers,
             StreamEffects effects) {
+        this.index = index;
         this.sequencer = sequencer;
         this.barriers = barriers;
         this.effects = effects;
@@ -207,6 +209,19 @@ final class SnapshotScanner {
         }
     }
 
+    /** Rescans the collection if the index has the key, unless a snapshot has yet to verify it. */
+    void observePossibleDelete(StreamEvent.PossibleDelete delete) {
+        PendingRange range = ranges.findRange(delete.collection(), delete.indexKey());
+        if (range != null) {
+            chunks.discardChannel(range.channel());
+        }
+        boolean isVerified = sequencer.getState() == StreamState.STREAMING
+                || (range == null && catalog.hasIdentity(delete.collection()));
+        if (isVerified && index.readValue(delete.indexKey()) != null) {
+            replacedCollections = catalog.widenScope(Set.of(delete.collection()));
+        }
+    }
+
     private boolean isReferenceKey(String collection, Bytes indexKey) {
         return pollHealth.hasSilentChanges()
                 && answers.getReferenceKey(collection).matchesKey(indexKey);
@@ -322,7 +337,13 @@ final class SnapshotScanner {
     }
 
     void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {
-        chunks.completeRead(scanId, digest, nowNanos);
+        if (digest != null && catalog.hasOtherIdentity(digest.range().collection(), digest.collectionIdentity())) {
+            // The collection can have its name back by the next poll. Otherwise that poll restarts its scan.
+            effects.releaseChunk(digest);
+            chunks.completeRead(scanId, null, nowNanos);
+        } else {
+            chunks.completeRead(scanId, digest, nowNanos);
+        }
     }
 
     void startComparisons(ResourceLimits limits) {

@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -9,7 +10,11 @@ import java.util.List;
 
 /** A change event after the work that needs no order: rule evaluation and parsing. */
 public sealed interface StreamEvent
-        permits EvaluatedDocument, StreamEvent.Sentinel, StreamEvent.Discontinuity, StreamEvent.Reopened {
+        permits EvaluatedDocument,
+                StreamEvent.Sentinel,
+                StreamEvent.Discontinuity,
+                StreamEvent.PossibleDelete,
+                StreamEvent.Reopened {
     /**
      * A write to the sentinel.
      *
@@ -29,6 +34,9 @@ public sealed interface StreamEvent
             return new BinaryWriter().writeStrings(collections).toBytes().computeHash();
         }
     }
+
+    /** The document may have been deleted while its collection had another name. Cursors can differ in these, so no position counts them. */
+    record PossibleDelete(String collection, Bytes indexKey) implements StreamEvent {}
 
     /** The source may have been restored from a backup since any earlier read. */
     record Reopened() implements StreamEvent {}

@@ -145,6 +145,9 @@ public final class StreamProtocol {
                 handleSentinel(sentinel, nowNanos);
             } else if (event instanceof StreamEvent.Discontinuity discontinuity) {
                 handleDiscontinuity(discontinuity, nowNanos);
+            } else if (event instanceof StreamEvent.PossibleDelete delete) {
+                scanner.observePossibleDelete(delete);
+                rescanReplacedCollections(nowNanos);
             } else {
                 scanner.discardReads(nowNanos);
             }

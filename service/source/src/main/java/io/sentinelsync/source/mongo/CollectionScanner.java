@@ -160,7 +160,8 @@ final class CollectionScanner {
         checkBound(range.start());
         checkBound(range.end());
         Bytes sentinel = SentinelCollection.readSentinel(session);
-        boolean hasCollation = hasCollation();
+        Optional<Catalog.Entry> entry = catalog.findEntry(collection);
+        boolean hasCollation = entry.map(Catalog.Entry::hasCollation).orElse(false);
         List<Bytes> batch = new ArrayList<>();
         for (BsonDocument keyCondition : KeyConditions.createConditions(range)) {
             Page page = readPage(streamId, keyCondition, filter, maxDocumentCount - batch.size(), hasCollation)
@@ -173,10 +174,22 @@ final class CollectionScanner {
                         sentinel,
                         documents,
                         new KeyRange(range.start(), boundary),
-                        new KeyRange(boundary, range.end()));
+                        new KeyRange(boundary, range.end()),
+                        getIdentity(entry));
             }
         }
-        return new Chunk(sentinel, parseDocuments(batch, range), range, null);
+        // A collection that is renamed after the first lookup seems to have no further documents.
+        String identity = getIdentity(entry);
+        if (identity != null && !identity.equals(getIdentity(catalog.findEntry(collection)))) {
+            identity = Chunk.ABSENT_IDENTITY;
+        }
+        return new Chunk(sentinel, parseDocuments(batch, range), range, null, identity);
+    }
+
+    private @Nullable String getIdentity(Optional<Catalog.Entry> entry) {
+        return catalog.getDialect() == SourceDialect.DOCUMENTDB
+                ? entry.map(Catalog.Entry::identity).orElse(Chunk.ABSENT_IDENTITY)
+                : null;
     }
 
     /** Overrides the session's maxTimeMS, which would cover the whole cursor. Without a filter, each batch takes a bounded time. */
@@ -252,10 +265,6 @@ final class CollectionScanner {
                 .append(
                         "maxTimeMS",
                         new BsonInt64(readTimeout.plus(TIME_LIMIT_MARGIN).toMillis()));
-    }
-
-    private boolean hasCollation() {
-        return catalog.findEntry(collection).map(Catalog.Entry::hasCollation).orElse(false);
     }
 
     /** A snapshot removes the keys of a range that the scan did not return, so a different order would lose rows. */

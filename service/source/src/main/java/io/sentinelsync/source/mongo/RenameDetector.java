@@ -1,7 +1,9 @@
 package io.sentinelsync.source.mongo;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
@@ -20,6 +22,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +35,10 @@ import java.util.TreeSet;
  *
  * <p>Any other name that still exists is a selected collection if it has that collection's identity. One that no
  * longer exists was a selected collection if that collection now holds a document exactly as written there. A document that
- * differs has a later event, possibly under the same name, so no number of differences resolves that name.
+ * differs has a later event, possibly under the same name, so no number of differences resolves that name. A delete has no
+ * document, so it becomes a {@linkplain DocumentChange#createPossibleDelete possible delete} in each selected collection that lacks its key.
+ *
+ * <p>An unselected name can denote another collection at any time, so each of its batches needs a listing until a reopen excludes it.
  *
  * <p>A collection that has another name is reported at its first write, and again once that name changes. A report for each
  * write would restart its scan forever after a permanent rename.
@@ -44,8 +50,13 @@ final class RenameDetector {
     /** After this much, a reopen that excludes the new collections costs less than their further events. */
     static final long MAX_DISCARDED_BYTES = 16 << 20;
 
-    /** After this many listings that show a collection under another name, a reopen treats that name as permanent. */
+    /** After this many listings that show a new or renamed collection, a reopen treats that name as permanent. */
     static final int MAX_RENAMED_LISTING_COUNT = 1000;
+
+    private static final int MAX_INSERTED_KEY_COUNT = 65_536;
+
+    /** Limits the events that one batch gains. */
+    private static final int MAX_POSSIBLE_DELETE_COUNT = 100_000;
 
     /** The size of an event without its document. */
     private static final int EVENT_OVERHEAD_BYTES = 200;
@@ -57,6 +68,9 @@ final class RenameDetector {
 
         /** Returns those of {@code collections} that hold each of {@code documents} with exactly its fields. */
         Multimap<Bytes, String> findDocuments(Set<String> collections, Set<Bytes> documents);
+
+        /** Returns those of {@code collections} that lack each of {@code keys}. */
+        Multimap<DocumentKey, String> findMissingKeys(Set<String> collections, Set<DocumentKey> keys);
     }
 
     private final CollectionFilter filter;
@@ -71,13 +85,23 @@ final class RenameDetector {
     /** The selected and unselected names whose events need no further check. */
     private final Set<String> resolvedNames = new HashSet<>();
 
-    private Set<String> listedSelectedNames = Set.of();
+    /** The identity of each unselected collection that was written since the cursor opened and is in the last listing, by name. */
+    private final Map<String, String> unselectedIdentities = new HashMap<>();
 
-    /** Whether the last listing lacks a selected name of the one before. Its collection may have had an identity that neither shows. */
+    /** The names of {@link #unselectedIdentities} that were reported for the writes to a collection that had them before. */
+    private final Set<String> reportedNames = new HashSet<>();
+
+    /** The hashes of the latest keys that were inserted under unresolved names, oldest first. Their changes suggest no rename. */
+    private final Set<Long> insertedKeyHashes = new LinkedHashSet<>();
+
+    private final Set<String> listedSelectedNames = new HashSet<>();
+
+    /** Whether the last listing lacks a selected name of an earlier one. Its collection may have had an identity that none shows. */
     private boolean hasLostSelectedName;
 
     private long discardedBytes;
     private int renamedListingCount;
+    private int unselectedListingCount;
 
     /** Lists the collections. {@code excludedNames} are those that the previous cursor has resolved. */
     RenameDetector(CollectionFilter filter, Database database, Set<String> excludedNames) {
@@ -89,13 +113,15 @@ final class RenameDetector {
 
     /** Returns the unselected names whose events a cursor need not deliver. */
     Set<String> listExcludedNames() {
-        Set<String> names = new TreeSet<>(resolvedNames);
+        Set<String> names = new TreeSet<>(Sets.union(resolvedNames, unselectedIdentities.keySet()));
         names.removeIf(filter::matchesCollection);
         return names;
     }
 
     boolean isReopenDue() {
-        return discardedBytes >= MAX_DISCARDED_BYTES || renamedListingCount >= MAX_RENAMED_LISTING_COUNT;
+        return discardedBytes >= MAX_DISCARDED_BYTES
+                || renamedListingCount >= MAX_RENAMED_LISTING_COUNT
+                || (unselectedListingCount >= MAX_RENAMED_LISTING_COUNT && renamedIdentities.isEmpty());
     }
 
     /** Returns whether {@link #resolveEvents} queries the database for {@code events}. */
@@ -110,13 +136,21 @@ final class RenameDetector {
     List<ChangeEvent> resolveEvents(List<ChangeEvent> events) {
         List<ChangeEvent> resolved = new ArrayList<>(events.size());
         Multimap<String, String> renamedCollections = TreeMultimap.create();
+        Multimap<DocumentChange, String> possibleDeletes = ImmutableSetMultimap.of();
         if (needsQueries(events)) {
             Map<String, String> identities = listIdentities();
             removeEndedRenames(identities)
                     .asMap()
                     .forEach((name, collections) -> resolved.add(createDiscontinuity(name, collections)));
-            renamedCollections.putAll(findRenamedCollections(events, identities));
+            if (unselectedIdentities.entrySet().retainAll(identities.entrySet())) {
+                reportedNames.retainAll(unselectedIdentities.keySet());
+                insertedKeyHashes.clear();
+            }
+            List<DocumentChange> changesWithoutInsert = findChangesWithoutInsert(events);
+            renamedCollections.putAll(findRenamedCollections(events, changesWithoutInsert, identities));
+            possibleDeletes = findPossibleDeletes(changesWithoutInsert, identities);
             renamedListingCount = renamedIdentities.isEmpty() ? 0 : renamedListingCount + 1;
+            unselectedListingCount = unselectedIdentities.isEmpty() ? 0 : unselectedListingCount + 1;
         }
         for (ChangeEvent event : events) {
             if (event instanceof DocumentChange change) {
@@ -124,9 +158,17 @@ final class RenameDetector {
                 if (renamedCollections.containsKey(name)) {
                     resolved.add(createDiscontinuity(name, renamedCollections.removeAll(name)));
                 }
+                if (change.document() == null && !possibleDeletes.isEmpty()) {
+                    possibleDeletes.get(change).stream()
+                            .sorted()
+                            .forEach(collection ->
+                                    resolved.add(DocumentChange.createPossibleDelete(collection, change.key())));
+                }
                 if (filter.matchesCollection(name)) {
                     resolved.add(change);
-                } else if (resolvedNames.contains(name) || renamedIdentities.containsKey(name)) {
+                } else if (resolvedNames.contains(name)
+                        || unselectedIdentities.containsKey(name)
+                        || renamedIdentities.containsKey(name)) {
                     Bytes document = change.document();
                     discardedBytes += EVENT_OVERHEAD_BYTES + (document == null ? 0 : document.length());
                 }
@@ -159,7 +201,8 @@ final class RenameDetector {
     }
 
     /** Returns the other selected collections that each unresolved name of {@code events} has denoted. */
-    private Multimap<String, String> findRenamedCollections(List<ChangeEvent> events, Map<String, String> identities) {
+    private Multimap<String, String> findRenamedCollections(
+            List<ChangeEvent> events, List<DocumentChange> changesWithoutInsert, Map<String, String> identities) {
         ListMultimap<String, DocumentChange> changesByName =
                 MultimapBuilder.hashKeys().arrayListValues().build();
         for (ChangeEvent event : events) {
@@ -173,19 +216,85 @@ final class RenameDetector {
             String identity = identities.get(name);
             if (identity == null) {
                 comparedDocuments.putAll(name, listLastVersions(changesByName.get(name)));
-            } else if (!renamedIdentities.containsKey(name)) {
+                if (hasLostSelectedName) {
+                    watchNewNames(identities, changesByName.keySet());
+                }
+            } else if (!renamedIdentities.containsKey(name) && !unselectedIdentities.containsKey(name)) {
                 if (renamedCollections.putAll(name, Sets.difference(selectedNames.get(identity), Set.of(name)))
                         || (hasLostSelectedName && !identity.isEmpty())) {
                     renamedIdentities.put(name, identity);
-                } else {
+                } else if (filter.matchesCollection(name)) {
                     resolvedNames.add(name);
+                } else {
+                    unselectedIdentities.put(name, identity);
                 }
+            }
+        }
+        for (DocumentChange change : changesWithoutInsert) {
+            Bytes document = change.document();
+            String name = change.collection();
+            if (document != null && unselectedIdentities.containsKey(name) && !reportedNames.contains(name)) {
+                comparedDocuments.put(name, document);
             }
         }
         if (!comparedDocuments.isEmpty()) {
             renamedCollections.putAll(findCollectionsWithWrites(comparedDocuments, identities));
         }
+        reportedNames.addAll(Sets.intersection(renamedCollections.keySet(), unselectedIdentities.keySet()));
         return renamedCollections;
+    }
+
+    /** Suspects each new name except {@code writtenNames}, because a collection can get a second name after its writes. */
+    private void watchNewNames(Map<String, String> identities, Set<String> writtenNames) {
+        identities.forEach((name, identity) -> {
+            if (!identity.isEmpty()
+                    && !writtenNames.contains(name)
+                    && !resolvedNames.contains(name)
+                    && !unselectedIdentities.containsKey(name)) {
+                renamedIdentities.put(name, identity);
+            }
+        });
+    }
+
+    /** Returns the updates and deletes under unresolved names whose documents may have been inserted under another name. */
+    private List<DocumentChange> findChangesWithoutInsert(List<ChangeEvent> events) {
+        List<DocumentChange> changes = new ArrayList<>();
+        for (ChangeEvent event : events) {
+            if (event instanceof DocumentChange change && !resolvedNames.contains(change.collection())) {
+                long hash =
+                        change.key().bytes().computeHash() + change.collection().hashCode();
+                if (change.isInsert()) {
+                    insertedKeyHashes.add(hash);
+                    if (insertedKeyHashes.size() > MAX_INSERTED_KEY_COUNT) {
+                        insertedKeyHashes.remove(insertedKeyHashes.iterator().next());
+                    }
+                } else if (!insertedKeyHashes.contains(hash)) {
+                    changes.add(change);
+                } else if (change.document() == null) {
+                    insertedKeyHashes.remove(hash);
+                }
+            }
+        }
+        return changes;
+    }
+
+    /** Returns the selected collections that lack the key of each delete whose collection the listing does not show. */
+    private Multimap<DocumentChange, String> findPossibleDeletes(
+            List<DocumentChange> changes, Map<String, String> identities) {
+        Set<String> collections = Set.copyOf(Sets.filter(identities.keySet(), filter::matchesCollection));
+        List<DocumentChange> deletes = changes.stream()
+                .filter(change -> change.document() == null
+                        && (!identities.containsKey(change.collection())
+                                || unselectedIdentities.containsKey(change.collection())))
+                .limit(MAX_POSSIBLE_DELETE_COUNT / Math.max(1, collections.size()))
+                .toList();
+        Multimap<DocumentChange, String> found = HashMultimap.create();
+        if (!deletes.isEmpty()) {
+            Multimap<DocumentKey, String> missing =
+                    database.findMissingKeys(collections, Set.copyOf(Lists.transform(deletes, DocumentChange::key)));
+            deletes.forEach(delete -> found.putAll(delete, missing.get(delete.key())));
+        }
+        return found;
     }
 
     private static List<Bytes> listLastVersions(List<DocumentChange> changes) {
@@ -207,7 +316,7 @@ final class RenameDetector {
     private Map<String, String> listIdentities() {
         Map<String, String> identities = database.listIdentities();
         hasLostSelectedName = !identities.keySet().containsAll(listedSelectedNames);
-        listedSelectedNames = Set.copyOf(Sets.filter(identities.keySet(), filter::matchesCollection));
+        listedSelectedNames.addAll(Sets.filter(identities.keySet(), filter::matchesCollection));
         Maps.filterKeys(identities, filter::matchesCollection).forEach((name, identity) -> {
             if (!identity.isEmpty()) {
                 selectedNames.put(identity, name);

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.DocumentKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +34,26 @@ record RenameQueries(
 
     @Override
     public Multimap<Bytes, String> findDocuments(Set<String> collections, Set<Bytes> documents) {
-        Multimap<Bytes, String> found = HashMultimap.create();
-        for (List<Bytes> page : Iterables.partition(documents, MAX_QUERIED_KEY_COUNT)) {
-            Map<String, Future<List<Bytes>>> queries = new TreeMap<>();
+        return queryCollections(collections, documents, CollectionScanner::findDocuments);
+    }
+
+    @Override
+    public Multimap<DocumentKey, String> findMissingKeys(Set<String> collections, Set<DocumentKey> keys) {
+        return queryCollections(collections, keys, CollectionScanner::findMissingKeys);
+    }
+
+    /** Returns the collections for which {@code selector} returns each of {@code values}. */
+    private <T> Multimap<T, String> queryCollections(
+            Set<String> collections, Set<T> values, BiFunction<CollectionScanner, List<T>, List<T>> selector) {
+        Multimap<T, String> found = HashMultimap.create();
+        for (List<T> page : Iterables.partition(values, MAX_QUERIED_KEY_COUNT)) {
+            Map<String, Future<List<T>>> queries = new TreeMap<>();
             try {
-                collections.forEach(collection ->
-                        queries.put(collection, executor.submit(() -> queryCollection(collection, page))));
+                collections.forEach(collection -> queries.put(
+                        collection,
+                        executor.submit(() -> queryCollection(collection, scanner -> selector.apply(scanner, page)))));
                 queries.forEach((collection, query) ->
-                        QueryFutures.awaitResult(query).forEach(document -> found.put(document, collection)));
+                        QueryFutures.awaitResult(query).forEach(value -> found.put(value, collection)));
             } catch (RejectedExecutionException e) {
                 throw DriverErrors.createClosedError(e);
             } finally {
@@ -49,10 +63,9 @@ record RenameQueries(
         return found;
     }
 
-    private List<Bytes> queryCollection(String collection, List<Bytes> documents) {
-        return runQuery(
-                session -> new CollectionScanner(session, createCatalog(session), collection, timeout.getTimeout())
-                        .findDocuments(documents));
+    private <T> T queryCollection(String collection, Function<CollectionScanner, T> query) {
+        return runQuery(session ->
+                query.apply(new CollectionScanner(session, createCatalog(session), collection, timeout.getTimeout())));
     }
 
     private <T> T runQuery(Function<PinnedSession, T> query) {

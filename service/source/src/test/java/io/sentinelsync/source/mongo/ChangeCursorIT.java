@@ -56,6 +56,11 @@ class ChangeCursorIT extends MongoSourceFixture {
             }
 
             @Override
+            public Multimap<DocumentKey, String> findMissingKeys(Set<String> collections, Set<DocumentKey> keys) {
+                throw new UnsupportedOperationException("The test deletes no document.");
+            }
+
+            @Override
             public Multimap<Bytes, String> findDocuments(Set<String> collections, Set<Bytes> documents) {
                 queryStart.complete(true);
                 return queryResult

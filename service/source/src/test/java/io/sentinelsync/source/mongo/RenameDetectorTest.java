@@ -72,7 +72,7 @@ class RenameDetectorTest implements RenameDetector.Database {
 
     @Test
     void ignoresCopyOfSelectedCollectionAndExcludesItOnceItIsLarge() {
-        DocumentChange copied = createWrite("copy", 1, 1);
+        DocumentChange copied = createInsert("copy", 1);
         storedDocuments.put("orders", copied.document());
         identities.put("copy", "third");
 
@@ -183,13 +183,103 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A delete has no document to compare, so it is not attributed once its name no longer exists.",
-            withExceptions = AssertionError.class)
     void reportsDeleteUnderNameThatNoLongerExists() {
         var delete = new DocumentChange("renamed", DocumentKey.fromBsonValue(new BsonInt32(1)), null);
 
-        assertThat(listReportedCollections(delete)).containsExactly("orders");
+        assertThat(detector.resolveEvents(List.of(delete, SENTINEL)))
+                .containsExactly(DocumentChange.createPossibleDelete("orders", delete.key()), SENTINEL);
+    }
+
+    @Test
+    void ignoresDeletesOfKeysThatWereInsertedUnderThatNameOrStillExist() {
+        DocumentChange insert = createInsert("scratch", 1);
+        DocumentChange kept = createWrite("orders", 2, 1);
+        storedDocuments.put("orders", kept.document());
+        detector.resolveEvents(List.of(insert));
+
+        assertThat(detector.resolveEvents(List.of(
+                        new DocumentChange("scratch", insert.key(), null),
+                        new DocumentChange("scratch", kept.key(), null))))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsTemporaryNameThatAnotherCollectionHadBefore(boolean isRenamedBack) {
+        identities.put("temporary", "third");
+        assertThat(listReportedCollections(createInsert("temporary", 1))).isEmpty();
+        identities.remove("temporary");
+        DocumentChange insert = createInsert("temporary", 2);
+        if (isRenamedBack) {
+            storedDocuments.put("orders", insert.document());
+        } else {
+            identities.put("temporary", identities.remove("orders"));
+        }
+
+        assertThat(listReportedCollections(insert)).containsExactly("orders");
+    }
+
+    @Test
+    void reportsUpdateUnderTemporaryNameThatAnotherCollectionHasNowOnce() {
+        DocumentChange update = createWrite("temporary", 1, 2);
+        storedDocuments.put("orders", update.document());
+        identities.put("temporary", "third");
+
+        assertThat(listReportedCollections(update)).containsExactly("orders");
+        assertThat(listReportedCollections(update)).isEmpty();
+    }
+
+    @Test
+    void reportsRecreatedCollectionAlthoughAnotherNewOneIsWrittenFirst() {
+        identities.remove("orders");
+        identities.putAll(Map.of("renamed", "recreated", "scratch", "third"));
+        detector.resolveEvents(List.of(createInsert("scratch", 1)));
+        detector.resolveEvents(List.of(createWrite("renamed", 1, 2)));
+
+        identities.put("orders", identities.remove("renamed"));
+
+        assertThat(listReportedCollections(SENTINEL)).containsExactly("orders");
+    }
+
+    @Test
+    void reportsCollectionThatHasSecondTemporaryNameWhenItsWriteIsRead() {
+        identities.put("renamed_again", identities.remove("orders"));
+        detector.resolveEvents(List.of(createWrite("renamed", 1, 2)));
+
+        identities.put("orders", identities.remove("renamed_again"));
+
+        assertThat(listReportedCollections(SENTINEL)).containsExactly("orders");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The source omits the events of a name that existed when the cursor opened.",
+            withExceptions = AssertionError.class)
+    void reportsWriteUnderNameThatExistedWhenCursorOpened() {
+        Set<String> excludedNames = detector.listExcludedNames();
+        DocumentChange update = createWrite("audit", 1, 2);
+        storedDocuments.put("orders", update.document());
+        identities.remove("audit");
+
+        assertThat(
+                        excludedNames.contains("audit")
+                                ? listReportedCollections(SENTINEL)
+                                : listReportedCollections(update, SENTINEL))
+                .containsExactly("orders");
+    }
+
+    /** {@link #ignoresCopyOfSelectedCollectionAndExcludesItOnceItIsLarge} has the same event, listing and selected documents. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "An insert under a name that another collection has taken since cannot be distinguished from a copy.",
+            withExceptions = AssertionError.class)
+    void reportsInsertUnderTemporaryNameThatAnotherCollectionHasNow() {
+        DocumentChange insert = createInsert("temporary", 1);
+        storedDocuments.put("orders", insert.document());
+        identities.put("temporary", "third");
+
+        assertThat(listReportedCollections(insert)).containsExactly("orders");
     }
 
     @Test
@@ -221,6 +311,21 @@ class RenameDetectorTest implements RenameDetector.Database {
             }
         });
         return found;
+    }
+
+    @Override
+    public Multimap<DocumentKey, String> findMissingKeys(Set<String> collections, Set<DocumentKey> keys) {
+        queryCount++;
+        Multimap<DocumentKey, String> missing = HashMultimap.create();
+        keys.forEach(key -> missing.putAll(key, collections));
+        storedDocuments.forEach((collection, document) -> missing.remove(
+                DocumentKey.fromBsonValue(RawBson.wrapDocument(document).get("_id")), collection));
+        return missing;
+    }
+
+    private static DocumentChange createInsert(String collection, int id) {
+        DocumentChange write = createWrite(collection, id, 1);
+        return new DocumentChange(collection, write.key(), write.document(), true);
     }
 
     private List<String> listReportedCollections(ChangeEvent... events) {
