@@ -9,10 +9,13 @@ Found by an independent model tester.
 **Fix.** A client with buckets of another rule set waits for a new checkpoint. One with buckets of a deleted stream starts at the lower bounds of all
 rule sets.
 
-**Still open.** A client that never received a row in its previous rule set sends the same request as a new client, which must get the last checkpoint
-of a stalled stream. The gateway cannot tell the two apart, so the former can get a lower ID. That checkpoint confirms no edit. Its test is expected
-to fail.
+An SDK reports no bucket without operations, so a client without rows looked like a new one, which must get the last checkpoint of a stalled stream.
+A checkpoint whose buckets are all empty now has the marker bucket `STREAM#~empty` (`OriginMarkers`). It is removed only after the client's first data.
 
-**Tests.** `AdmissionTest.withholdsLowerCheckpoint*`. The tester's reproduction on real processes was run once after the fix, and passed.
+**Still open.** A client has neither rows nor a marker if a gateway without markers served it last, or if its connection ended between a checkpoint line that removed all
+its buckets and the next data line. If it changes its rule set at that connect, it can get a lower ID. That checkpoint confirms no edit.
+`withholdsLowerCheckpointFromClientOfAnotherRuleSetThatReportsNoBucket` is expected to fail.
 
-**Cost.** One sentinel round trip for a client that changes its rule set, and 503 while the new stream snapshots.
+**Tests.** `AdmissionTest.withholdsLowerCheckpoint*`, `keepsEmptyMarkerUntilClientHasStoredItsFirstRow`. The tester's reproduction on real processes was run once after the fix, and passed.
+
+**Cost.** One sentinel round trip for a client that changes its rule set, and 503 while the new stream snapshots. A client without rows downloads one MOVE.

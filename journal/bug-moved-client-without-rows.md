@@ -7,14 +7,15 @@ Found by an independent model tester.
 **Cause.** It reports no bucket, so it got the last checkpoint, whose write checkpoint exceeds every ID of PowerSync.
 
 **Fix.** A request without buckets gets checkpoints without `write_checkpoint` until its stream has committed a cutover request from after the
-connect. Making it wait instead would deny every new client the last checkpoint during an outage. A client that downloads its first rows here and
-reconnects within the same lag looks like any other client, and is not protected.
+connect. Making it wait instead would deny every new client the last checkpoint during an outage.
 
-**Tests.** `AdmissionTest.confirmsNoEdit*`, `sendsFirstWriteCheckpointEvenIfNoBucketChanges`. The tester's reproduction on real processes was run once
-after the fix, and passed.
+A client that downloaded its first rows and reconnected within the same lag looked like any other. Each checkpoint without `write_checkpoint` therefore has a marker bucket,
+whose operation precedes all rows and whose name has the nonce of that cutover request (`OriginMarkers`). A client that reports it gets a write checkpoint at once
+if the gateway has seen that request committed, and otherwise after a new one.
 
-**Still open.** `AdmissionTest.confirmsNoEditOfMovedClientThatReconnectsAfterItsFirstRows` is expected to fail. Withholding the write checkpoint from every connection
-was tried. A client that already has its answer then applies nothing during an outage, and `sendsAnsweredWriteCheckpointAfterReconnectWhileStreamPublishesNothing`
-fails. The client would have to store the difference, for example as a bucket without rows in its completed checkpoints. That was not built.
+**Rejected.** Withholding the write checkpoint from every connection: a client that already has its answer then applies nothing during an outage.
 
-**Cost.** One further, paced checkpoint for each such connection, and up to ten sentinel requests a second for each gateway and rule set.
+**Tests.** `AdmissionTest.confirmsNoEdit*`, `sendsFirstWriteCheckpointEvenIfNoBucketChanges`. The tester's reproduction on real processes passed with the Node SDK.
+
+**Cost.** One further, paced checkpoint and one MOVE for each such connection, and up to ten sentinel requests a second for each gateway and rule set.
+Gateways of earlier releases ignore and remove the marker. The benchmark clients of earlier releases report it as an unknown bucket.

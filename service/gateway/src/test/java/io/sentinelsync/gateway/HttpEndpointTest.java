@@ -121,6 +121,7 @@ class HttpEndpointTest {
         assertThat(checkpoint.at("/buckets/0/priority").intValue()).isEqualTo(1);
         assertThat(checkpoint.required("streams").findValuesAsText("name"))
                 .containsExactlyInAnyOrder("jobs", "shifts", "notices", "archive");
+        assertThat(stream.readLine().at("/data/bucket").asText()).contains("#~unconfirmed-");
         for (String expectedTable : List.of("archive", "jobs", "notices")) {
             assertThat(stream.readLine().at("/data/data/0/object_type").asText())
                     .isEqualTo(expectedTable);

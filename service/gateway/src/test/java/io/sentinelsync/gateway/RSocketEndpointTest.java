@@ -65,7 +65,8 @@ class RSocketEndpointTest {
     void sendsOneLineForEachCredit(String mediaType) throws Exception {
         gateway.publishDocument("jobs", "1", "ana", "inspect");
         sendSetup(mediaType, GatewayFixture.createAuthorization("ana"));
-        sendStreamRequest(mediaType, 2);
+        sendStreamRequest(mediaType, 3);
+        assertThat(receiveLine()).isFalse();
         assertThat(receiveLine()).isFalse();
         assertThat(receiveLine()).isFalse();
 
@@ -85,8 +86,8 @@ class RSocketEndpointTest {
         gateway.publishDocument("jobs", "0", "ana", content);
         gateway.publishDocument("jobs", "1", "ana", content);
         sendSetup("application/json", GatewayFixture.createAuthorization("ana"));
-        sendStreamRequest("application/json", 3);
-        receiveLine();
+        sendStreamRequest("application/json", 4);
+        receiveAnnouncement(1);
 
         var line = new BinaryWriter();
         RSocketFrame fragment;
@@ -113,7 +114,7 @@ class RSocketEndpointTest {
     void interleavesKeepalivesWithData(int lineCount) throws Exception {
         sendSetup("application/json", GatewayFixture.createAuthorization("ana"));
         sendStreamRequest("application/json", 1000);
-        receiveLine();
+        receiveAnnouncement(2);
         assertThat(receiveLine()).isTrue();
 
         int rowBytes = 400_000 / lineCount;
@@ -197,6 +198,12 @@ class RSocketEndpointTest {
                 RSocketFrame.SETUP,
                 0x100,
                 appendPayload(body, mediaType, "{\"token\":\"%s\"}".formatted(authorization)));
+    }
+
+    private void receiveAnnouncement(int markerCount) throws Exception {
+        for (int index = 0; index <= markerCount; index++) {
+            assertThat(receiveLine()).isFalse();
+        }
     }
 
     private void sendStreamRequest(String mediaType, int credit) {

@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.sync;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.gateway.protocol.CheckpointLine;
@@ -73,6 +74,9 @@ final class CheckpointTransfer {
     private int discardedBytes;
 
     private boolean hasWriteCheckpoint;
+    /** Whether no bucket of the announced checkpoint has an operation. */
+    private boolean isEmpty;
+
     private boolean hasReadPages;
     private boolean isStarted;
     private boolean hasReadLookups;
@@ -244,7 +248,10 @@ final class CheckpointTransfer {
         }
         session.recordAnnouncement(getCheckpointId());
         hasWriteCheckpoint = session.isWriteCheckpoint(getCheckpointId());
-        addLine(hasWriteCheckpoint ? line : line.withoutWriteCheckpoint());
+        isEmpty = Iterables.all(bucketSummaries, summary -> summary.lastOpId() == 0);
+        session.getMarkers()
+                .announceCheckpoint(
+                        hasWriteCheckpoint ? line : line.withoutWriteCheckpoint(), view, isEmpty, this::addLine);
         pendingCursors = new ArrayDeque<>(line.buckets().size());
         for (BucketCursor cursor : selection.getCursors()) {
             if (cursor.hasUnsentOperations()) {
@@ -284,6 +291,10 @@ final class CheckpointTransfer {
             if (!cursors.element().hasUnsentOperations()) {
                 cursors.remove().completeThrough(getCheckpointId());
             }
+        }
+        List<String> obsoleteMarkers = session.getMarkers().removeObsoleteMarkers(view, isEmpty);
+        if (!obsoleteMarkers.isEmpty()) {
+            addDifference(List.of(), obsoleteMarkers);
         }
         addLine(new SyncLine.Complete(getCheckpointId()));
         flushLines();

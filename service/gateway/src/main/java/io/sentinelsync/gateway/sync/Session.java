@@ -16,6 +16,7 @@ import io.sentinelsync.rules.RulesError;
 import io.sentinelsync.stream.StreamHead;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public final class Session {
     private final String clientId;
     private final SessionOutput output;
     private final BucketSelection selection;
+    private final OriginMarkers markers;
+    private final boolean reportsDataBuckets;
     private SessionState state = SessionState.CONNECTING;
     private @Nullable StreamView view;
     /** The revision of {@link #view} against which the token was checked. */
@@ -69,6 +72,7 @@ public final class Session {
     /**
      * A lower checkpoint is announced without a write checkpoint. A client that reports no bucket can hold a write checkpoint
      * of another service, which every ID here exceeds, so only a checkpoint from after its connect may confirm its edits (P3).
+     * A marker continues that wait after a reconnect.
      */
     private long firstWriteCheckpointId;
 
@@ -82,7 +86,8 @@ public final class Session {
         this.actor = actor;
         this.user = user;
         this.userKey = user.computeUserKey();
-        this.firstWriteCheckpointId = request.positions().isEmpty() ? UNKNOWN_CHECKPOINT_ID : 0;
+        this.markers = new OriginMarkers(request.positions());
+        this.reportsDataBuckets = !request.positions().keySet().stream().allMatch(OriginMarkers::isMarker);
         this.weight = request.computeWeight();
         this.requestBytes = request.estimateRetainedBytes();
         this.clientId = request.clientId();
@@ -189,9 +194,25 @@ public final class Session {
             state = SessionState.WAITING_FOR_CHECKPOINT;
             minimumCheckpointId = firstCheckpointId;
             needsInitialCutover = needsCutover;
+            initializeWriteCheckpoint(firstView);
             switchView(firstView);
             actor.getScheduler().scheduleSession(this);
         }
+    }
+
+    private void initializeWriteCheckpoint(StreamView firstView) {
+        CutoverRequests cutoverRequests = actor.getRouter().getCutoverRequests();
+        Optional<Long> awaitedNonce =
+                reportsDataBuckets ? markers.findStoredNonce() : Optional.of(cutoverRequests.getNextNonce());
+        awaitedNonce.ifPresent(nonce -> {
+            markers.setCutoverNonce(nonce);
+            firstWriteCheckpointId =
+                    cutoverRequests.findCommittedCheckpointId(firstView, nonce).orElse(UNKNOWN_CHECKPOINT_ID);
+        });
+    }
+
+    OriginMarkers getMarkers() {
+        return markers;
     }
 
     boolean isWriteCheckpoint(long checkpointId) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The client protocol's state machine. It fails on any line that an SDK would reject or silently mishandle. */
@@ -22,13 +23,15 @@ public final class ModelSyncClient {
         long afterOpId;
     }
 
+    private static final Pattern ORIGIN_MARKER = Pattern.compile("[0-9a-f]+#~(empty|unconfirmed-[0-9a-f]{16})");
+
     private final Map<String, StoredBucket> storedBuckets = new TreeMap<>();
     private final Map<String, Integer> announcedChecksums = new TreeMap<>();
     private boolean hasAnnouncement;
     private long announcedCheckpointId;
     private long checkpointId;
     private long writeCheckpointId;
-    /** True on a connection that reported no bucket, until its first write checkpoint. */
+    /** True on a connection that reported only markers or an "unconfirmed" one, until its first write checkpoint. */
     private boolean mayLackWriteCheckpoint = true;
 
     private Map<String, String> rows = Map.of();
@@ -53,6 +56,11 @@ public final class ModelSyncClient {
         return StreamId.parse(Iterables.getOnlyElement(streamPrefixes));
     }
 
+    public Set<String> getStoredBucketNames() {
+        return Set.copyOf(storedBuckets.keySet());
+    }
+
+    /** Returns the number of downloaded operations, without those of origin markers. */
     public int getOperationCount() {
         return operationCount;
     }
@@ -78,7 +86,8 @@ public final class ModelSyncClient {
     /** Starts a connection and returns its request body. */
     public String createRequest() {
         hasAnnouncement = false;
-        mayLackWriteCheckpoint = storedBuckets.isEmpty();
+        mayLackWriteCheckpoint =
+                storedBuckets.keySet().stream().allMatch(ModelSyncClient::isOriginMarker) || hasUnconfirmedMarker();
         return Json.encode(Map.of(
                         "client_id",
                         "client-1",
@@ -112,7 +121,14 @@ public final class ModelSyncClient {
                 String name = value.required("bucket").asText();
                 assertThat(announcedChecksums).containsKey(name);
                 StoredBucket bucket = storedBuckets.computeIfAbsent(name, ignored -> new StoredBucket());
-                value.required("data").forEach(operation -> applyOperation(bucket, operation));
+                for (JsonNode operation : value.required("data")) {
+                    applyOperation(bucket, operation);
+                    if (isOriginMarker(name)) {
+                        assertThat(operation.required("op").asText()).isEqualTo("MOVE");
+                    } else {
+                        operationCount++;
+                    }
+                }
             }
             case "checkpoint_complete" -> completeCheckpoint();
             default -> assertThat(line.required("token_expires_in").isInt()).isTrue();
@@ -158,7 +174,14 @@ public final class ModelSyncClient {
         assertThat(opId).as("operation ID").isGreaterThan(bucket.afterOpId).isLessThanOrEqualTo(announcedCheckpointId);
         bucket.afterOpId = opId;
         bucket.checksum += operation.required("checksum").intValue();
-        operationCount++;
+    }
+
+    private static boolean isOriginMarker(String bucketName) {
+        return ORIGIN_MARKER.matcher(bucketName).matches();
+    }
+
+    private boolean hasUnconfirmedMarker() {
+        return storedBuckets.keySet().stream().anyMatch(name -> isOriginMarker(name) && !name.endsWith("empty"));
     }
 
     private void completeCheckpoint() {
@@ -172,6 +195,9 @@ public final class ModelSyncClient {
         assertThat(streamPrefixes).as("streams in one checkpoint").hasSizeLessThan(2);
         checkpointId = announcedCheckpointId;
         if (!mayLackWriteCheckpoint) {
+            assertThat(hasUnconfirmedMarker())
+                    .as("an unconfirmed marker in a write checkpoint")
+                    .isFalse();
             writeCheckpointId = checkpointId;
         }
         rows = new TreeMap<>();

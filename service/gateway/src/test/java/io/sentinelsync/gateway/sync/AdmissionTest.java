@@ -181,7 +181,7 @@ class AdmissionTest {
     @Test
     @ExpectedToFail(
             value =
-                    "A request without buckets does not show the previous rule set; see journal/bug-lower-checkpoint-in-other-rule-set.md",
+                    "A client that has stored no marker looks new; see journal/bug-lower-checkpoint-in-other-rule-set.md",
             withExceptions = AssertionError.class)
     void withholdsLowerCheckpointFromClientOfAnotherRuleSetThatReportsNoBucket() {
         long seenCheckpointId = cluster.bumpSentinel();
@@ -194,10 +194,6 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "After its first rows the client looks like any other; see journal/bug-moved-client-without-rows.md",
-            withExceptions = AssertionError.class)
     void confirmsNoEditOfMovedClientThatReconnectsAfterItsFirstRows() {
         simulation.source.writeDocument("jobs", "2", "ana", "confirmed by another service");
         connectClient();
@@ -205,6 +201,70 @@ class AdmissionTest {
         connectClient();
 
         assertThat(ana.client.getWriteCheckpointId()).isZero();
+    }
+
+    @Test
+    void withholdsLowerCheckpointFromClientWithoutRowsOfAnotherRuleSet() {
+        ModelStream otherStream = cluster.createStream();
+        cluster.routeToStream(otherStream, 0);
+        long seenCheckpointId = cluster.bumpSentinel();
+        otherStream.consumeEvents(Integer.MAX_VALUE);
+        SimulatedClient ben = simulation.connectClient("ben");
+        assertThat(ben.client.getCheckpointId()).isEqualTo(seenCheckpointId);
+        assertThat(ben.client.getOperationCount()).isZero();
+        ben.disconnect();
+        ben.receivedWrites.clear();
+        // The gateways serve one rule set, so the metadata changes instead of the client's token.
+        cluster.routeToStream(firstStream, 0);
+        cluster.update((metadata, changes) -> changes.remove(StreamRecord.TABLE.getKey(otherStream.getId())));
+        cluster.putRuleSet(
+                new RuleSetRecord("south", OTHER_POLICY, new StreamId(1L << 46), null, 0, 0, seenCheckpointId));
+
+        ben.connectTo(simulation.actors.get(1));
+        simulation.deliverMessages();
+        assertThat(ben.receivedWrites).isEmpty();
+        simulation.publishCheckpoint();
+
+        assertThat(ben.client.getWriteCheckpointId()).isGreaterThan(seenCheckpointId);
+        assertThat(ben.client.getStoredBucketNames()).containsExactly(firstStream.getId() + "#~empty");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void keepsEmptyMarkerUntilClientHasStoredItsFirstRow(int readLineCount) {
+        SimulatedClient ben = simulation.connectClient("ben");
+        simulation.publishCheckpoint();
+        ben.remainingLineCount = readLineCount;
+        simulation.source.writeDocument("jobs", "2", "ben", "repair");
+        simulation.publishCheckpoint();
+        assertThat(ben.client.getStoredBucketNames()).isNotEmpty();
+
+        ben.remainingLineCount = Integer.MAX_VALUE;
+        ben.connectTo(simulation.actors.get(1));
+        simulation.deliverMessages();
+        simulation.publishCheckpoint();
+
+        assertThat(ben.client.getRows()).containsOnlyKeys("jobs/2");
+        assertThat(ben.client.getStoredBucketNames()).noneMatch(OriginMarkers::isMarker);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void confirmsNoEditOfMovedClientWhereverItsConnectionsEnd(int readLineCount) {
+        simulation.source.writeDocument("jobs", "2", "ana", "confirmed by another service");
+        for (int lineCount : List.of(readLineCount, 1, Integer.MAX_VALUE)) {
+            ana.remainingLineCount = lineCount;
+            connectClient();
+        }
+        assertThat(ana.client.getRows()).containsOnlyKeys("jobs/1");
+        assertThat(ana.client.getWriteCheckpointId()).isZero();
+        ana.disconnect();
+        long expectedId = simulation.publishCheckpoint();
+
+        ana.connectTo(simulation.actors.get(1));
+        simulation.deliverMessages();
+
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
     }
 
     @Test

@@ -188,6 +188,7 @@ class IsolationTest {
                 .flatMap(List::stream)
                 .filter(DataLine.class::isInstance)
                 .map(DataLine.class::cast)
+                .filter(line -> !OriginMarkers.isMarker(line.getBucket()))
                 .collect(Collectors.toSet());
     }
 }

@@ -26,7 +26,7 @@ class ResumeMarkerTest {
         }
 
         assertThat(ana.client.getRows()).hasSize(ROW_COUNT);
-        assertThat(ana.client.createRequest()).doesNotContain("~");
+        assertThat(ana.client.createRequest()).doesNotContain("]~");
     }
 
     /** The page with CLEAR ends at the position that the client already has. */
@@ -34,7 +34,7 @@ class ResumeMarkerTest {
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void removesRowWhoseRemoveHasExpiredWhereverTheRestartIsInterrupted(int lineCount) {
         writeRows();
-        receiveLines(simulation.actors.get(0), 2);
+        receiveLines(simulation.actors.get(0), 3);
         assertThat(ana.client.getOperationCount()).isPositive();
         simulation.source.writeDocument("jobs", "0", "ana", null);
         simulation.publishCheckpoint();

@@ -1,5 +1,6 @@
 package io.sentinelsync.bench.tablet;
 
+import com.google.common.collect.Maps;
 import io.sentinelsync.bench.check.Observation.BucketDelta;
 import io.sentinelsync.bench.check.ViolationException;
 import io.sentinelsync.bench.fleet.BucketName;
@@ -28,6 +29,7 @@ final class BucketPositions {
         /** If this is a resume marker, the name of the bucket whose download it describes. */
         private @Nullable String markedName;
 
+        private boolean isOriginMarker;
         private long afterOpId;
         private int checksum;
         private int expectedChecksum;
@@ -48,6 +50,10 @@ final class BucketPositions {
 
         boolean isResumeMarker() {
             return markedName != null;
+        }
+
+        boolean isMarker() {
+            return isOriginMarker || isResumeMarker();
         }
 
         long getOwnerKey() {
@@ -85,6 +91,9 @@ final class BucketPositions {
 
     /** During a download below the resume floor, the server lists an empty bucket with this suffix to the downloaded one's name. */
     private static final Pattern RESUME_MARKER_SUFFIX = Pattern.compile("~[0-9a-f]+$");
+
+    /** The server lists these empty buckets in a checkpoint without operations, or without a write checkpoint. */
+    private static final Pattern ORIGIN_MARKER = Pattern.compile("[0-9a-f]+#~(empty|unconfirmed-[0-9a-f]{16})");
 
     private final int streamCount;
     private final Map<String, Bucket> buckets = new LinkedHashMap<>();
@@ -131,7 +140,11 @@ final class BucketPositions {
         writeCheckpoint = newWriteCheckpoint;
         for (Map.Entry<String, Integer> entry : checksums.entrySet()) {
             Bucket bucket = buckets.get(entry.getKey());
-            if (bucket == null) {
+            if (bucket == null && ORIGIN_MARKER.matcher(entry.getKey()).matches()) {
+                bucket = new Bucket(new BucketName(entry.getKey(), stream, 0));
+                bucket.isOriginMarker = true;
+                buckets.put(entry.getKey(), bucket);
+            } else if (bucket == null) {
                 String baseName = RESUME_MARKER_SUFFIX.matcher(entry.getKey()).replaceFirst("");
                 bucket = new Bucket(BucketName.parse(baseName)
                         .filter(name -> name.stream() < streamCount)
@@ -205,6 +218,10 @@ final class BucketPositions {
                                         checkpointId,
                                         bucket.expectedChecksum));
             }
+            if (bucket.isOriginMarker) {
+                checkOriginMarker(entry.getKey());
+                continue;
+            }
             if (!deltas.isEmpty() && bucket.stream != stream) {
                 throw new ViolationException(
                         Invariant.WHOLE_CHECKPOINTS,
@@ -219,8 +236,20 @@ final class BucketPositions {
         return deltas;
     }
 
+    private void checkOriginMarker(String name) throws ViolationException {
+        boolean isObsolete = name.endsWith("empty")
+                ? buckets.values().stream().anyMatch(bucket -> !bucket.isOriginMarker && bucket.expectedChecksum != 0)
+                : writeCheckpoint != 0;
+        if (isObsolete) {
+            throw new ViolationException(
+                    Invariant.WHOLE_CHECKPOINTS,
+                    "checkpointId=%d was completed with the obsolete marker %s.".formatted(checkpointId, name));
+        }
+    }
+
     List<String> getBucketNames() {
-        return List.copyOf(buckets.keySet());
+        return List.copyOf(
+                Maps.filterValues(buckets, bucket -> !bucket.isOriginMarker).keySet());
     }
 
     long getCheckpointId() {

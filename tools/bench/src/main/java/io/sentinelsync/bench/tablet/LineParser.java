@@ -132,10 +132,10 @@ record LineParser(Fleet fleet, BucketPositions store) {
         }
         Bucket bucket = store.getBucket(name);
         for (ParsedOperation operation : operations) {
-            if (bucket.isResumeMarker() && !operation.kind.equals("MOVE")) {
+            if (bucket.isMarker() && !operation.kind.equals("MOVE")) {
                 throw new ViolationException(
                         Invariant.SLICE_ISOLATION,
-                        "The resume marker %s received op=%s; expected MOVE.".formatted(name, operation.kind));
+                        "The marker %s received op=%s; expected MOVE.".formatted(name, operation.kind));
             }
             applyOperation(bucket, operation);
         }

@@ -165,6 +165,32 @@ class DefectDetectionTest {
         assertThat(tablet.violations).containsExactly(Invariant.WHOLE_CHECKPOINTS);
     }
 
+    @Test
+    void acceptsOriginMarkerThatIsRemovedBeforeCompletion() {
+        sendDifference(List.of(Map.of("bucket", "1#~empty", "checksum", 0)), List.of());
+        sendMarkerOperation("1#~empty", "MOVE");
+        sendDifference(List.of(), List.of("1#~empty"));
+        tablet.sendLine("checkpoint_complete", Map.of());
+
+        assertThat(tablet.violations).isEmpty();
+    }
+
+    @Test
+    void detectsOriginMarkerWithAnotherOperation() {
+        sendDifference(List.of(Map.of("bucket", "1#~empty", "checksum", 0)), List.of());
+        sendMarkerOperation("1#~empty", "CLEAR");
+
+        assertThat(tablet.violations).containsExactly(Invariant.SLICE_ISOLATION);
+    }
+
+    @Test
+    void detectsUnconfirmedMarkerInCompletedWriteCheckpoint() {
+        sendDifference(List.of(Map.of("bucket", "1#~unconfirmed-0123456789abcdef", "checksum", 0)), List.of());
+        tablet.sendLine("checkpoint_complete", Map.of());
+
+        assertThat(tablet.violations).containsExactly(Invariant.WHOLE_CHECKPOINTS);
+    }
+
     private String announceMarker() {
         String marker = tablet.formatName(CheckedTablet.OWN_BUCKET) + "~01ab";
         sendDifference(List.of(Map.of("bucket", marker, "checksum", 0)), List.of());

@@ -1,0 +1,127 @@
+package io.sentinelsync.gateway.sync;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.gateway.protocol.CheckpointLine;
+import io.sentinelsync.gateway.protocol.DataLine;
+import io.sentinelsync.gateway.protocol.SyncLine;
+import io.sentinelsync.stream.Operation;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Buckets without rows, in whose names one client stores what its other buckets would not show at its next connect.
+ *
+ * <ul>
+ *   <li>{@code STREAM#~empty} is in a checkpoint whose buckets have no operation. An SDK reports no such bucket, so the
+ *       client would look new, and could get a lower checkpoint from another stream (P4).
+ *   <li>{@code STREAM#~unconfirmed-NONCE} is in a checkpoint without a write checkpoint. The client gets none until a stream
+ *       has committed the cutover request with that nonce or a later one, even after a reconnect with rows (P3).
+ * </ul>
+ *
+ * A marker selects no stream or bucket, so a forged one affects only its sender.
+ */
+final class OriginMarkers {
+    private static final String EMPTY_SUFFIX = "#~empty";
+    private static final String UNCONFIRMED_INFIX = "#~unconfirmed-";
+    private static final Pattern NAME_PATTERN =
+            Pattern.compile("[0-9a-f]{12}(?:" + EMPTY_SUFFIX + "|" + UNCONFIRMED_INFIX + "[0-9a-f]{16})");
+
+    /** Bounds a session's memory. The client deletes further markers, because the first checkpoint does not list them. */
+    private static final int MAX_REPORTED_COUNT = 4;
+
+    private static final int LOWEST_PRIORITY = 3;
+
+    /** The markers that the client has once it has read all lines. */
+    private List<String> storedNames;
+
+    private long cutoverNonce;
+
+    OriginMarkers(Map<String, Long> positions) {
+        storedNames = List.copyOf(positions.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0 && isMarker(entry.getKey()))
+                .map(Map.Entry::getKey)
+                .limit(MAX_REPORTED_COUNT)
+                .toList());
+    }
+
+    static boolean isMarker(String bucketName) {
+        return !bucketName.endsWith("]") && NAME_PATTERN.matcher(bucketName).matches();
+    }
+
+    Optional<Long> findStoredNonce() {
+        return storedNames.stream()
+                .filter(name -> name.contains(UNCONFIRMED_INFIX))
+                .findFirst()
+                .map(name -> HexFormat.fromHexDigitsToLong(name.substring(name.indexOf('-') + 1)));
+    }
+
+    void setCutoverNonce(long nonce) {
+        cutoverNonce = nonce;
+    }
+
+    /**
+     * Passes {@code line} with its markers to {@code output}, and then the operations that make an SDK store the new ones. The
+     * caller's data must follow those.
+     *
+     * @param isEmpty whether no bucket of the checkpoint has an operation
+     */
+    void announceCheckpoint(CheckpointLine line, StreamView view, boolean isEmpty, Consumer<SyncLine> output) {
+        if (storedNames.isEmpty() && line.hasWriteCheckpoint() && !isEmpty) {
+            output.accept(line);
+            return;
+        }
+        List<String> previousNames = storedNames;
+        List<String> requiredNames = new ArrayList<>(2);
+        if (!line.hasWriteCheckpoint()) {
+            requiredNames.add(
+                    view.getStreamId() + UNCONFIRMED_INFIX + HexFormat.of().toHexDigits(cutoverNonce));
+        }
+        if (isEmpty) {
+            requiredNames.add(view.getStreamId() + EMPTY_SUFFIX);
+        }
+        storedNames = Stream.concat(
+                        requiredNames.stream(), previousNames.stream().filter(name -> name.endsWith(EMPTY_SUFFIX)))
+                .distinct()
+                .toList();
+        List<String> addedNames = subtractNames(storedNames, previousNames);
+        boolean isFull = line.streams() != null;
+        List<CheckpointLine.Bucket> buckets = new ArrayList<>(line.buckets());
+        for (String name : isFull ? storedNames : addedNames) {
+            buckets.add(new CheckpointLine.Bucket(name, 0, 1, LOWEST_PRIORITY, List.of()));
+        }
+        List<String> removedNames = new ArrayList<>(line.removedBuckets());
+        removedNames.addAll(subtractNames(previousNames, storedNames));
+        output.accept(new CheckpointLine(
+                line.checkpointId(), line.hasWriteCheckpoint(), buckets, removedNames, line.streams()));
+        for (String name : addedNames) {
+            var move = new Operation(name, line.checkpointId(), Operation.Kind.MOVE, 0, Bytes.EMPTY, Bytes.EMPTY);
+            output.accept(new DataLine(name, 0, false, List.of(move), view.getDecompressor(), false));
+        }
+    }
+
+    /**
+     * Returns the markers of earlier empty checkpoints, which the caller must remove before it completes the announced one.
+     * They stay listed until then, so that the client has a bucket wherever the connection ends.
+     */
+    List<String> removeObsoleteMarkers(StreamView view, boolean isEmpty) {
+        if (storedNames.isEmpty()) {
+            return List.of();
+        }
+        List<String> obsoleteNames = storedNames.stream()
+                .filter(name ->
+                        name.endsWith(EMPTY_SUFFIX) && !(isEmpty && name.equals(view.getStreamId() + EMPTY_SUFFIX)))
+                .toList();
+        storedNames = subtractNames(storedNames, obsoleteNames);
+        return obsoleteNames;
+    }
+
+    private static List<String> subtractNames(List<String> names, List<String> excludedNames) {
+        return names.stream().filter(name -> !excludedNames.contains(name)).toList();
+    }
+}
