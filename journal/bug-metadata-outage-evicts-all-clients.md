@@ -1,10 +1,12 @@
-# Without a metadata majority, every node evicts its clients
-
-**This bug is open.**
+# Without a metadata majority, every node evicted its clients
 
 - **Found by** an independent model tester, by reading. A real gateway on a model cluster showed it; it was not run on real processes.
-- **Symptom.** Three of seven nodes can be a majority of the metadata's five voters and leave every stream running. All gateways then fail their readiness, and disconnect
-  their clients 3 s later. The clients cannot reconnect. Behind a load balancer that reports `readyNodes=0`, as the shipped HAProxy does, they stay connected and get checkpoints.
-- **Cause.** `ReadinessMonitor` takes a failed metadata read for the node's own isolation.
-- **Why it is not fixed.** A node that reaches most nodes can still be the only one without metadata, and its clients must then move. A fix must ask the other gateways for their readiness.
-- **Test.** `MetadataMajorityLossTest.keepsConnectedClientWithoutReportOfLoadBalancer` is expected to fail.
+- **Symptom.** Three of seven nodes can be a majority of the metadata's five voters and leave every stream running. All gateways then failed their readiness, and disconnected
+  their clients 3 s later, unless a load balancer reported `readyNodes=0`. The clients could not reconnect.
+- **Cause.** `ReadinessMonitor` took a failed metadata read for the node's own isolation.
+- **Fix.** A node without metadata that reaches most nodes and has a live feed of every stream asks the reachable gateways for their readiness (`PeerReadinessCheck`). It keeps its
+  clients while all answer that they are not ready. A load balancer's report overrides the answers, because it also covers gateways beyond a partition.
+- **Limit.** A node that lacks a stream's feed, or reaches at most half of the nodes, still evicts without such a report. It receives the same messages whether the other nodes are down,
+  or cut off and able to serve its clients.
+- **Tests.** `MetadataMajorityLossTest.keepsConnectedClientWithoutReportOfLoadBalancer` and `evictsConnectedClientIfAnotherGatewayIsReady`.
+- **Cost.** A new RPC, sent ten times a second to each gateway during the outage. A gateway of an earlier release does not answer it, and counts as ready.

@@ -112,6 +112,10 @@ final class GatewayFixture implements AutoCloseable {
         return response.join();
     }
 
+    Address getRpcAddress() {
+        return rpc.getAddress();
+    }
+
     int readProbeStatus() throws Exception {
         return sendRequest(createRequest("/probes/readiness", "ana", null))
                 .get()

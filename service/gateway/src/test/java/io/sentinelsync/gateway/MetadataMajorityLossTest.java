@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.concurrent.ExecutorService;
@@ -17,12 +18,14 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three of seven nodes are down. They are a majority of the metadata's five voters, and the stream has all its members. */
 class MetadataMajorityLossTest {
     @AutoClose
     private final GatewayFixture gateway = new GatewayFixture();
+
+    @AutoClose
+    private final GatewayFixture peer = new GatewayFixture();
 
     @AutoClose("shutdownNow")
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
@@ -62,20 +65,44 @@ class MetadataMajorityLossTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Only a load balancer reports that no node is ready; see journal/bug-metadata-outage-evicts-all-clients.md",
-            withExceptions = AssertionError.class)
     void keepsConnectedClientWithoutReportOfLoadBalancer() {
-        Future<?> streamEnd = executor.submit(() -> {
-            while (stream.readLine() != null) {
-                // Skips the keepalives.
-            }
-            return null;
-        });
+        Future<?> streamEnd = readUntilStreamEnd();
+        addPeerGateway(MetadataRoute.UNKNOWN);
 
         gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
 
         assertThat(streamEnd).failsWithin(GatewayFixture.TIMEOUT).withThrowableOfType(TimeoutException.class);
+    }
+
+    @Test
+    void evictsConnectedClientIfAnotherGatewayIsReady() {
+        Future<?> streamEnd = readUntilStreamEnd();
+        addPeerGateway(MetadataRoute.DIRECT);
+
+        gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
+
+        assertThat(streamEnd).succeedsWithin(GatewayFixture.TIMEOUT);
+    }
+
+    private void addPeerGateway(MetadataRoute route) {
+        peer.cluster.setRoute(route);
+        peer.waitForProbeStatus(route == MetadataRoute.DIRECT ? 200 : 503);
+        var id = new NodeId("node-2");
+        gateway.cluster.update((metadata, changes) -> changes.put(
+                NodeRecord.TABLE.getKey(id),
+                NodeRecord.createActive(id, peer.getRpcAddress(), "zone", EnumSet.of(Role.STORAGE, Role.GATEWAY))));
+    }
+
+    private Future<?> readUntilStreamEnd() {
+        return executor.submit(() -> {
+            try {
+                while (stream.readLine() != null) {
+                    // Skips the keepalives.
+                }
+            } catch (IOException expected) {
+                // An eviction closes the socket before the response has ended.
+            }
+            return null;
+        });
     }
 }

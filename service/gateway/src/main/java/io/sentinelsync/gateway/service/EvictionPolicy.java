@@ -48,6 +48,9 @@ final class EvictionPolicy {
     @GuardedBy("this")
     private boolean isEvicting;
 
+    @GuardedBy("this")
+    private boolean hasPeerOutage;
+
     /** {@code count} includes this node until the load balancer has seen that it is not ready. */
     synchronized void recordReadyNodeCount(int count, boolean isAuthenticated) {
         if (!isAuthenticated && tickCount - lastConnectedTick > MAX_UNAUTHENTICATED_TICKS) {
@@ -55,6 +58,11 @@ final class EvictionPolicy {
         }
         readyNodeCount = count;
         reportExpiryTick = tickCount + EVIDENCE_TICKS;
+    }
+
+    /** Records whether the other gateways report that none is ready. A report of a load balancer overrides that. */
+    synchronized void setPeerOutage(boolean hasPeerOutage) {
+        this.hasPeerOutage = hasPeerOutage;
     }
 
     /** Advances by one tick. Once the result is true, it stays so until {@code isIsolated} is false. */
@@ -66,7 +74,7 @@ final class EvictionPolicy {
         if (!isIsolated) {
             lastConnectedTick = tickCount;
         }
-        boolean lacksReadyNode = hasReport && readyNodeCount == 0;
+        boolean lacksReadyNode = hasReport ? readyNodeCount == 0 : hasPeerOutage;
         if (isLate || lacksReadyNode) {
             outageExpiryTick = tickCount + EVIDENCE_TICKS;
         }

@@ -34,6 +34,7 @@ final class ReadinessMonitor {
     private final Map<String, RuleSetActor> actors;
     private final IsolationDetector isolationDetector;
     private final PeerFeedCheck peerFeedCheck;
+    private final PeerReadinessCheck peerReadinessCheck;
     private final IsolationDetector streamIsolationDetector;
     private final EvictionPolicy evictionPolicy = new EvictionPolicy();
     private boolean isEvicting;
@@ -51,6 +52,7 @@ final class ReadinessMonitor {
         isolationDetector = new IsolationDetector(this::probeCluster);
         peerFeedCheck =
                 new PeerFeedCheck(cluster, feeds, this::collectFeedLiveness, transport.connections()::isAvailable);
+        peerReadinessCheck = new PeerReadinessCheck(cluster, transport.connections()::isAvailable);
         streamIsolationDetector =
                 new IsolationDetector(() -> CompletableFuture.allOf(collectFeedLiveness().keySet().stream()
                         .map(feeds::readLatestHead)
@@ -68,6 +70,8 @@ final class ReadinessMonitor {
                 peerFeedCheck.detectBetterPeer() ? Suspicion.PARTIAL : Suspicion.NONE);
         boolean isIsolated = isolationDetector.detectIsolation(assessIsolation()) || lacksStream;
         updateReadiness(isIsolated);
+        // A gateway beyond a partition can be ready, so the peers' answers count only while this one serves every stream.
+        evictionPolicy.setPeerOutage(peerReadinessCheck.detectOutage(isIsolated && reachesPeersAndStreams()));
         boolean isDisplaced = sentinel.findRefusal()
                 .filter(refusal -> ServiceException.hasCode(refusal, SentinelError.SOURCE_OWNED))
                 .isPresent();
@@ -110,11 +114,14 @@ final class ReadinessMonitor {
     private CompletableFuture<?> probeCluster() {
         Metadata metadata = cluster.metadata();
         return metadata.readLatest().thenRun(() -> {
-            if (metadata.getRoute() == MetadataRoute.RELAYED
-                    && (assessPeers() != Suspicion.NONE || collectFeedLiveness().containsValue(false))) {
+            if (metadata.getRoute() == MetadataRoute.RELAYED && !reachesPeersAndStreams()) {
                 throw ConnectionRegistry.createEvictionError();
             }
         });
+    }
+
+    private boolean reachesPeersAndStreams() {
+        return assessPeers() == Suspicion.NONE && !collectFeedLiveness().containsValue(false);
     }
 
     private Suspicion assessIsolation() {

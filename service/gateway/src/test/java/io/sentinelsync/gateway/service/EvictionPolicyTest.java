@@ -52,6 +52,14 @@ class EvictionPolicyTest {
     }
 
     @Test
+    void keepsClientsDuringPeerOutageUnlessLoadBalancerReportsReadyNodes() {
+        policy.setPeerOutage(true);
+
+        assertThat(countTicksBeforeEviction(null)).isEqualTo(MAX_TICKS);
+        assertThat(countTicksBeforeEviction(2)).isEqualTo(30);
+    }
+
+    @Test
     void ignoresExpiredReport() {
         policy.recordReadyNodeCount(0, true);
 
