@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
@@ -30,18 +31,55 @@ import java.util.function.Supplier;
 final class PeerFeedCheck {
     record Query(List<StreamId> liveStreams, List<StreamId> lostStreams) {}
 
+    record InboundQuery(NodeId sender, Query feeds) {}
+
     /** Needs feature level 4. Returns whether the called gateway serves all live streams and one of the lost ones. */
     private static final RpcMethod<Query, Boolean> COMPARE_FEEDS = new RpcMethod<>(
             "gateway.compareFeeds", TrafficClass.CONTROL, Codec.ofJson(Query.class), RpcMethod.ACKNOWLEDGEMENT);
 
+    /** Like {@link #COMPARE_FEEDS}, but returns false if the called gateway can call the sender. Earlier releases fail it. */
+    private static final RpcMethod<InboundQuery, Boolean> CHECK_INBOUND = new RpcMethod<>(
+            "gateway.checkInbound", TrafficClass.CONTROL, Codec.ofJson(InboundQuery.class), RpcMethod.ACKNOWLEDGEMENT);
+
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
+    private static final Duration CALLBACK_TIMEOUT = TIMEOUT.dividedBy(2);
+
+    /** Sends one query at a time to all reachable gateways. */
+    private final class Comparison<Q> {
+        private final RpcMethod<Q, Boolean> method;
+        private CompletableFuture<Boolean> result = completedFuture(false);
+        private boolean hasBetterPeer;
+
+        Comparison(RpcMethod<Q, Boolean> method) {
+            this.method = method;
+        }
+
+        /** Returns whether a gateway answered the last query with true. Unless {@code isNeeded}, it discards that result. */
+        boolean pollPeers(boolean isNeeded, Supplier<Q> queryFactory) {
+            if (!isNeeded) {
+                result = completedFuture(false);
+                hasBetterPeer = false;
+            } else if (result.isDone()) {
+                hasBetterPeer = result.join();
+                Q query = queryFactory.get();
+                result = Futures.collectResults(
+                                cluster.metadata().getView().list(NodeRecord.TABLE).stream()
+                                        .filter(node -> node.hasRole(Role.GATEWAY)
+                                                && cluster.liveness().isAlive(node.id()))
+                                        .map(node -> cluster.rpc().call(node.address(), method, query, TIMEOUT)),
+                                isBetter -> isBetter)
+                        .thenApply(answers -> answers.contains(true));
+            }
+            return hasBetterPeer;
+        }
+    }
 
     private final ClusterClient cluster;
     private final Feeds feeds;
     private final Supplier<Map<StreamId, Boolean>> feedLiveness;
     private final BooleanSupplier isReady;
-    private CompletableFuture<Boolean> comparison = completedFuture(false);
-    private boolean hasBetterPeer;
+    private final Comparison<Query> feedComparison = new Comparison<>(COMPARE_FEEDS);
+    private final Comparison<InboundQuery> inboundComparison = new Comparison<>(CHECK_INBOUND);
 
     /** {@code feedLiveness} returns whether each of this gateway's feeds is live. */
     PeerFeedCheck(
@@ -54,6 +92,7 @@ final class PeerFeedCheck {
         this.feedLiveness = feedLiveness;
         this.isReady = isReady;
         cluster.rpc().register(COMPARE_FEEDS, this::answerQuery);
+        cluster.rpc().register(CHECK_INBOUND, this::answerInboundQuery);
     }
 
     /** Returns the result of the last comparison, and starts the next. Call it once per tick, always on the same thread. */
@@ -65,22 +104,38 @@ final class PeerFeedCheck {
         List<StreamId> lostStreams = liveness.keySet().stream()
                 .filter(streamId -> !liveness.getOrDefault(streamId, false) && hasUnreachableMember(metadata, streamId))
                 .toList();
-        if (lostStreams.isEmpty() || !metadata.isEnabled(FeatureLevel.LEVEL_4)) {
-            comparison = completedFuture(false);
-            hasBetterPeer = false;
-        } else if (comparison.isDone()) {
-            hasBetterPeer = comparison.join();
-            var query =
-                    new Query(liveness.keySet().stream().filter(liveness::get).toList(), lostStreams);
-            comparison = Futures.collectResults(
-                            metadata.list(NodeRecord.TABLE).stream()
-                                    .filter(node -> node.hasRole(Role.GATEWAY)
-                                            && cluster.liveness().isAlive(node.id()))
-                                    .map(node -> cluster.rpc().call(node.address(), COMPARE_FEEDS, query, TIMEOUT)),
-                            isBetter -> isBetter)
-                    .thenApply(answers -> answers.contains(true));
-        }
-        return hasBetterPeer;
+        return feedComparison.pollPeers(
+                !lostStreams.isEmpty() && metadata.isEnabled(FeatureLevel.LEVEL_4),
+                () -> new Query(listStreams(liveness, true), lostStreams));
+    }
+
+    /**
+     * Like {@link #detectBetterPeer}, but the other gateway must be unable to call this one. A member pushes a feed on a connection
+     * that it opens, so this node's own heartbeats and reads do not show that fault.
+     */
+    boolean detectInboundFailure() {
+        Map<StreamId, Boolean> liveness = feedLiveness.get();
+        return inboundComparison.pollPeers(
+                liveness.containsValue(false),
+                () -> new InboundQuery(
+                        cluster.nodeId(), new Query(listStreams(liveness, true), listStreams(liveness, false))));
+    }
+
+    private static List<StreamId> listStreams(Map<StreamId, Boolean> liveness, boolean isLive) {
+        return liveness.keySet().stream()
+                .filter(streamId -> liveness.getOrDefault(streamId, false) == isLive)
+                .toList();
+    }
+
+    private CompletableFuture<Boolean> answerInboundQuery(InboundQuery query) {
+        return cluster.metadata()
+                .getView()
+                .get(NodeRecord.TABLE.getKey(query.sender()))
+                .map(sender -> cluster.rpc()
+                        .call(sender.address(), PeerReadinessCheck.GET_READINESS, true, CALLBACK_TIMEOUT)
+                        .thenApply(ignored -> false)
+                        .exceptionallyCompose(failure -> answerQuery(query.feeds())))
+                .orElseGet(() -> completedFuture(false));
     }
 
     private boolean hasUnreachableMember(MetadataView metadata, StreamId streamId) {

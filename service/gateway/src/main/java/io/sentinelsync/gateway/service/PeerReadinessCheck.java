@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 /** Asks the other gateways that answer heartbeats for their readiness. One that does not answer the call counts as ready. */
 final class PeerReadinessCheck {
     /** The request has no meaning. */
-    private static final RpcMethod<Boolean, Boolean> GET_READINESS = new RpcMethod<>(
+    static final RpcMethod<Boolean, Boolean> GET_READINESS = new RpcMethod<>(
             "gateway.getReadiness", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
 
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(1000);

@@ -36,6 +36,9 @@ final class ReadinessMonitor {
     private final PeerFeedCheck peerFeedCheck;
     private final PeerReadinessCheck peerReadinessCheck;
     private final IsolationDetector streamIsolationDetector;
+    /** No call of this node can refute that fault, so the probe never completes. */
+    private final IsolationDetector inboundFailureDetector = new IsolationDetector(CompletableFuture::new);
+
     private final EvictionPolicy evictionPolicy = new EvictionPolicy();
     private boolean isEvicting;
 
@@ -68,9 +71,12 @@ final class ReadinessMonitor {
     void onTimer() {
         boolean lacksStream = streamIsolationDetector.detectIsolation(
                 peerFeedCheck.detectBetterPeer() ? Suspicion.PARTIAL : Suspicion.NONE);
+        lacksStream |= inboundFailureDetector.detectIsolation(
+                peerFeedCheck.detectInboundFailure() ? Suspicion.PARTIAL : Suspicion.NONE);
         boolean isIsolated = isolationDetector.detectIsolation(assessIsolation()) || lacksStream;
         updateReadiness(isIsolated);
-        // A gateway beyond a partition can be ready, so the peers' answers count only while this one serves every stream.
+        // A gateway beyond a partition can be ready, so the peers' answers count only while this one serves every
+        // stream.
         evictionPolicy.setPeerOutage(peerReadinessCheck.detectOutage(isIsolated && reachesPeersAndStreams()));
         boolean isDisplaced = sentinel.findRefusal()
                 .filter(refusal -> ServiceException.hasCode(refusal, SentinelError.SOURCE_OWNED))

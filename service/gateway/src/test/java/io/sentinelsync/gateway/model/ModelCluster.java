@@ -69,6 +69,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private final List<Runnable> headReadActions = new ArrayList<>();
     private volatile MetadataView metadata = MetadataView.EMPTY;
     private volatile boolean isReachable = true;
+    private volatile boolean areFeedsLive = true;
     private volatile MetadataRoute route = MetadataRoute.DIRECT;
     private volatile Optional<ServiceException> refusal = Optional.empty();
     private CompletableFuture<Void> storageGate = CompletableFuture.completedFuture(null);
@@ -82,6 +83,10 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     public ModelCluster(Executor network, Random random) {
         this.network = network;
         this.random = random;
+    }
+
+    public void setFeedsLive(boolean areFeedsLive) {
+        this.areFeedsLive = areFeedsLive;
     }
 
     public ModelSource getSource() {
@@ -236,7 +241,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
 
             @Override
             public boolean isReachable() {
-                return isReachable;
+                return isReachable && areFeedsLive;
             }
         };
         var feed = new InMemoryBucketFeed(streamId, environment, random, listener);
