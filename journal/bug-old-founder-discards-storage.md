@@ -12,5 +12,4 @@ must have purged the position or be unreachable for 20 s.
 
 **Test.** `FeedTest.continuesPartitionFeedWhenSecondLeaderIsBehind` and `continuesPartitionFeedWhenOnlyOneMemberHasDiverged`.
 
-**Cost.** A storage node that reaches only one member notices a lost suffix that much later, and then still trusts that member. A gateway can still follow
-the fork until the majority has replaced the founder's log; `FeedTest.keepsBucketFeedAtMemberThatIsAheadOfLeaderWithoutFollower` is expected to fail.
+**Cost.** A storage node that reaches only one member notices a lost suffix that much later, and then still trusts that member. Gateways had [the same defect](bug-gateway-follows-old-founder.md).

@@ -44,6 +44,9 @@ public interface RaftHost extends AutoCloseable {
 
     Optional<ReplicatedLog> findLog(long groupId);
 
+    /** Returns {@link VoterHistory#UNKNOWN} unless the log is open. Does not block. */
+    VoterHistory getVoterHistory(long groupId);
+
     /**
      * Asks {@code remainingMembers}, which are all of a group's members and joining members except those that will never return,
      * whether they lack a majority of its voters. Completes with false while one of them does not answer. This node need

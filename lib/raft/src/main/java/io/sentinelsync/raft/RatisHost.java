@@ -174,6 +174,12 @@ final class RatisHost implements RaftHost {
     }
 
     @Override
+    public VoterHistory getVoterHistory(long groupId) {
+        RatisLog log = findOpenLog(groupId);
+        return log == null ? VoterHistory.UNKNOWN : log.getVoterHistory();
+    }
+
+    @Override
     public CompletableFuture<Boolean> hasLostMajority(long groupId, List<Member> remainingMembers) {
         return MajorityLossCheck.probeMembers(context, groupId, remainingMembers);
     }

@@ -135,6 +135,11 @@ final class RatisLog implements ReplicatedLog {
                 : RatisPeers.toMembers(member.getDivision().getRaftConf().getAllPeers());
     }
 
+    VoterHistory getVoterHistory() {
+        return new VoterHistory(
+                group.getSoleVoterGuard().getEvidence(getMembers().size()));
+    }
+
     @Override
     public long getLogBytes() {
         return maintenance.getLogBytes();

@@ -168,7 +168,7 @@ public final class ServiceNode implements AutoCloseable {
                     source,
                     ingest,
                     sentinel,
-                    addService(FeedServer.start(cluster, meters)),
+                    addService(FeedServer.start(cluster, raftHost, meters)),
                     rocks,
                     config.replicator()));
         }

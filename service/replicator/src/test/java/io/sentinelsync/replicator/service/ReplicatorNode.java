@@ -102,7 +102,7 @@ final class ReplicatorNode implements AutoCloseable {
                         settings.directory().resolveSibling(settings.directory().getFileName() + "-spool"),
                         settings.database()),
                 settings.getSpoolSettings());
-        feedServer = FeedServer.start(cluster, meters);
+        feedServer = FeedServer.start(cluster, member.getRaftHost(), meters);
         feeds = FeedClient.start(cluster, member.getRaftHost(), meters, trace);
         EventLog lossyLog = new EventLog() {
             @Override

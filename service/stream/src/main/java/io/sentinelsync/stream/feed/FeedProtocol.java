@@ -8,6 +8,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.stream.FeedEntry;
@@ -101,14 +102,19 @@ final class FeedProtocol {
         }
     }
 
-    record MemberState(MemberRole role, long headIndex) {
+    /** Earlier releases omit and ignore {@code voterHistory}. */
+    record MemberState(MemberRole role, long headIndex, VoterHistory voterHistory) {
         void writeTo(BinaryWriter writer) {
             role.writeTo(writer);
             writer.writeVarLong(headIndex);
+            voterHistory.writeTo(writer);
         }
 
         static MemberState readFrom(BinaryReader reader) {
-            return new MemberState(MemberRole.readFrom(reader), reader.readVarLong());
+            return new MemberState(
+                    MemberRole.readFrom(reader),
+                    reader.readVarLong(),
+                    reader.hasRemaining() ? VoterHistory.readFrom(reader) : VoterHistory.UNKNOWN);
         }
     }
 

@@ -6,6 +6,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
@@ -95,11 +96,15 @@ public final class FeedPublisher implements AutoCloseable {
         fanOut.close();
     }
 
-    MemberState refreshState() {
+    MemberState refreshState(VoterHistory voterHistory) {
+        return new MemberState(refreshRole(), head.position().index(), voterHistory);
+    }
+
+    private MemberRole refreshRole() {
         Optional<NodeId> leader = source.getLeader();
         var current = new MemberRole(leader.isPresent(), leader.equals(Optional.of(nodeId)));
         role = current;
-        return new MemberState(current, head.position().index());
+        return current;
     }
 
     CompletableFuture<StreamHead> readLatestHead() {
@@ -123,7 +128,7 @@ public final class FeedPublisher implements AutoCloseable {
     }
 
     void handleTick() {
-        refreshState();
+        refreshRole();
         synchronized (this) {
             recentEntries.evictEntries(System.nanoTime());
         }

@@ -11,6 +11,8 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.RaftHost;
+import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.Rpc;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -47,6 +50,7 @@ public final class FeedServer implements AutoCloseable {
             NodeId nodeId,
             Rpc rpc,
             Supplier<FeatureLevel> featureLevel,
+            Function<StreamId, VoterHistory> voterHistoryLookup,
             LongSupplier cacheBytesPerStream,
             MeterRegistry meters) {
         readFailures = new FailureCounter(
@@ -59,8 +63,8 @@ public final class FeedServer implements AutoCloseable {
         this.cacheBytesPerStream = cacheBytesPerStream;
         rpc.register(
                 FeedProtocol.GET_STATE,
-                streamId ->
-                        CompletableFuture.completedFuture(getPublisher(streamId).refreshState()));
+                streamId -> CompletableFuture.completedFuture(
+                        getPublisher(streamId).refreshState(voterHistoryLookup.apply(streamId))));
         rpc.register(
                 FeedProtocol.READ_LATEST_HEAD,
                 streamId -> getPublisher(streamId).readLatestHead());
@@ -86,12 +90,13 @@ public final class FeedServer implements AutoCloseable {
     }
 
     /** Divides its budget by the number of streams in the cluster, all of which each storage node reads. */
-    public static FeedServer start(ClusterClient cluster, MeterRegistry meters) {
+    public static FeedServer start(ClusterClient cluster, RaftHost raftHost, MeterRegistry meters) {
         long cacheBytes = MemoryBudget.FEEDS.getBytes();
         return new FeedServer(
                 cluster.nodeId(),
                 cluster.rpc(),
                 () -> cluster.metadata().getView().getFeatureLevel(),
+                streamId -> raftHost.getVoterHistory(streamId.value()),
                 () -> cacheBytes
                         / Math.max(
                                 1,

@@ -5,6 +5,7 @@ import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.LeaderCache;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
@@ -23,7 +24,7 @@ final class MemberLocator {
     /** How long a follower's response waits for the leader's, so that a silent member does not delay the search. */
     private static final long LEADER_WAIT_MILLIS = FailureTimeouts.scaleCount(50);
 
-    record LocatedMember(Address address, MemberRole role, long headIndex) {}
+    record LocatedMember(Address address, MemberRole role, long headIndex, VoterHistory voterHistory) {}
 
     private final Rpc rpc;
     private final Function<StreamId, List<Address>> memberLookup;
@@ -46,13 +47,38 @@ final class MemberLocator {
                 streamId, id -> new LeaderCache(rpc, () -> findMember(id).thenApply(LocatedMember::address)));
     }
 
-    /** Probes all members. Fails with FEED_UNAVAILABLE if none responds. */
+    /**
+     * Probes all members. Fails with FEED_UNAVAILABLE if none responds. A founder with a disk from before its group grew is its own
+     * quorum, so a member that has resumed alone is compared with all others first.
+     */
     CompletableFuture<LocatedMember> findMember(StreamId streamId) {
+        List<CompletableFuture<LocatedMember>> responses = getMembers(streamId).stream()
+                .map(address -> probeMember(streamId, address, PROBE_TIMEOUT))
+                .toList();
+        return selectFirstMember(streamId, responses).thenCompose(first -> {
+            if (!first.voterHistory().hasResumedAlone()) {
+                return CompletableFuture.completedFuture(first);
+            }
+            return Futures.collectResults(responses.stream()).thenApply(members -> {
+                LocatedMember best = excludeForks(members).stream()
+                        .reduce((left, right) -> right.role().isBetterThan(left.role()) ? right : left)
+                        .orElseThrow();
+                // Even a follower must replace a cached fork. The next call to it fails and clears the cache.
+                getLeaderCache(streamId).recordLeader(best.address());
+                return best;
+            });
+        });
+    }
+
+    private CompletableFuture<LocatedMember> selectFirstMember(
+            StreamId streamId, List<CompletableFuture<LocatedMember>> responses) {
         var result = new CompletableFuture<LocatedMember>();
-        CompletableFuture<?>[] probes = getMembers(streamId).stream()
-                .map(address -> probeMember(streamId, address, PROBE_TIMEOUT).thenCompose(member -> {
+        CompletableFuture<?>[] probes = responses.stream()
+                .map(response -> response.thenCompose(member -> {
                     if (member.role().isLeader()) {
-                        getLeaderCache(streamId).recordLeader(address);
+                        if (!member.voterHistory().hasResumedAlone()) {
+                            getLeaderCache(streamId).recordLeader(member.address());
+                        }
                         result.complete(member);
                     }
                     return result.completeOnTimeout(
@@ -68,14 +94,22 @@ final class MemberLocator {
         return result;
     }
 
-    /** Returns the members that respond within {@code timeout}. */
+    /** Returns the members that respond within {@code timeout}, except those whose log is a fork. */
     CompletableFuture<List<LocatedMember>> probeMembers(StreamId streamId, Duration timeout) {
         return Futures.collectResults(
-                getMembers(streamId).stream().map(address -> probeMember(streamId, address, timeout)));
+                        getMembers(streamId).stream().map(address -> probeMember(streamId, address, timeout)))
+                .thenApply(MemberLocator::excludeForks);
+    }
+
+    private static List<LocatedMember> excludeForks(List<LocatedMember> members) {
+        return members.stream()
+                .filter(member -> members.stream()
+                        .noneMatch(other -> member.voterHistory().isForkOf(other.voterHistory())))
+                .toList();
     }
 
     private CompletableFuture<LocatedMember> probeMember(StreamId streamId, Address address, Duration timeout) {
         return rpc.call(address, FeedProtocol.GET_STATE, streamId, timeout)
-                .thenApply(state -> new LocatedMember(address, state.role(), state.headIndex()));
+                .thenApply(state -> new LocatedMember(address, state.role(), state.headIndex(), state.voterHistory()));
     }
 }

@@ -6,12 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.stream.FeedEntry;
@@ -33,7 +36,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
@@ -197,9 +199,6 @@ class FeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A bucket feed follows any member that leads; see journal/bug-old-founder-discards-storage.md",
-            withExceptions = AssertionError.class)
     void keepsBucketFeedAtMemberThatIsAheadOfLeaderWithoutFollower() {
         commitEntry(StreamState.STREAMING, "x");
         subscribeBucket("x");
@@ -208,14 +207,47 @@ class FeedTest {
         events.clear();
 
         // The intact member awaits an election, while the founder leads alone from an old disk.
-        leader = null;
-        members.get(1).ownLeader = new NodeId("b");
+        resumeSecondMemberAlone(1, 2);
 
         assertThatCode(() -> await().during(TIMEOUT)
                         .atMost(TIMEOUT.multipliedBy(2))
                         .failFast(() -> assertThat(events).isEmpty())
                         .until(events::isEmpty))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void readsNoHeadFromForkThatIsAheadOfIntactMember() {
+        commitEntry(StreamState.STREAMING, "x");
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+
+        resumeSecondMemberAlone(1, 2);
+
+        assertThat(client.readLatestHead(STREAM).join().position().index()).isEqualTo(1);
+    }
+
+    @Test
+    void followsSoleVoterThatResumedAfterItsGroupShrank() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
+
+        resumeSecondMemberAlone(2, 1);
+
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2");
+    }
+
+    @Test
+    void decodesMemberStateOfEarlierRelease() {
+        Bytes encoded = new BinaryWriter()
+                .writeBoolean(true)
+                .writeBoolean(true)
+                .writeVarLong(7)
+                .toBytes();
+
+        assertThat(FeedProtocol.MemberState.readFrom(new BinaryReader(encoded)))
+                .isEqualTo(
+                        new FeedProtocol.MemberState(new FeedProtocol.MemberRole(true, true), 7, VoterHistory.UNKNOWN));
     }
 
     @Test
@@ -318,6 +350,26 @@ class FeedTest {
                 });
     }
 
+    /** The first member has no leader, and has committed a configuration of several voters at {@code configurationIndex}. */
+    private void resumeSecondMemberAlone(long resumeIndex, long configurationIndex) {
+        members.get(0).voterHistory = decodeVoterHistory(new BinaryWriter()
+                .writeBoolean(false)
+                .writeBoolean(true)
+                .writeLong(1)
+                .writeLong(configurationIndex));
+        members.get(1).voterHistory = decodeVoterHistory(new BinaryWriter()
+                .writeBoolean(true)
+                .writeLong(1)
+                .writeLong(resumeIndex)
+                .writeBoolean(false));
+        leader = null;
+        members.get(1).ownLeader = new NodeId("b");
+    }
+
+    private static VoterHistory decodeVoterHistory(BinaryWriter writer) {
+        return VoterHistory.readFrom(new BinaryReader(writer.toBytes()));
+    }
+
     private void commitEntry(StreamState state, String bucket) {
         members.forEach(member -> member.appendEntry(state, bucket));
     }
@@ -376,13 +428,14 @@ class FeedTest {
         final AtomicInteger remainingFailureCount = new AtomicInteger();
         volatile long firstIndex = 1;
         volatile boolean isDiverged;
+        volatile VoterHistory voterHistory = VoterHistory.UNKNOWN;
 
         /** Replaces the shared leader in this member's answers, unless it is null. */
         volatile NodeId ownLeader;
 
         FakeMember(String name) {
-            publisher =
-                    new FeedServer(new NodeId(name), rpc, () -> featureLevel, () -> 0, meters).addStream(STREAM, this);
+            publisher = new FeedServer(new NodeId(name), rpc, () -> featureLevel, id -> voterHistory, () -> 0, meters)
+                    .addStream(STREAM, this);
         }
 
         void appendEntry(StreamState state, String bucket) {

@@ -3,6 +3,7 @@ package io.sentinelsync.stream.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Address;
+import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.stream.feed.MemberLocator.LocatedMember;
 import java.util.List;
@@ -32,7 +33,7 @@ class PartitionMemberSelectorTest {
 
     private static List<LocatedMember> createResponses(long leaderIndex, long followerIndex) {
         return List.of(
-                new LocatedMember(LEADER, new MemberRole(true, true), leaderIndex),
-                new LocatedMember(FOLLOWER, new MemberRole(true, false), followerIndex));
+                new LocatedMember(LEADER, new MemberRole(true, true), leaderIndex, VoterHistory.UNKNOWN),
+                new LocatedMember(FOLLOWER, new MemberRole(true, false), followerIndex, VoterHistory.UNKNOWN));
     }
 }

@@ -112,7 +112,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         services.register(flusher::shutdown);
         var index = new RocksIndex(rocks, directory.resolve("index"), flusher, () -> 1 << 20);
         stateMachine = addService(new StreamStateMachine(index, MAX_LOG_BYTES, flusher, this));
-        publisher = addService(FeedServer.start(client, meters))
+        publisher = addService(FeedServer.start(client, cluster.getRaftHost(), meters))
                 .addStream(
                         STREAM_ID,
                         defect.alterSource(
