@@ -15,4 +15,8 @@ was run once after the fix, and passed.
 **Still open.** A client of a deleted stream waits until its new stream passes the lower bound. It can have completed any checkpoint up to that bound, and
 an interrupted or empty bucket's position does not show which. `AdmissionTest.sendsLastCheckpointToClientOfDeletedStreamWhileStreamPublishesNothing` is expected to fail.
 
+The wait is required while the head is below the deleted stream's final checkpoint. One client has stored only the first page of a bucket. Another completed that final
+checkpoint, then had its buckets replaced, and stored the same page. Both send the same request, and the head would revert the second one's confirmed edits (P4).
+The bounds of other rule sets count because no record says to which rule set a deleted stream belonged. Such a record would shorten the wait; it was not built.
+
 **Cost.** While two versions exist, a connecting client can wait for a whole re-snapshot. A moving client pauses for one sentinel round trip.
