@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,6 +103,11 @@ class InPlaceRulesIT extends FaultClusterFixture {
                 SdkClient offline = startSdkClient()) {
             offline.disconnect();
             List<String> noteOperations = listNoteOperations(online);
+            List<String> offlineNoteOperations = listNoteOperations(offline);
+            // Each SDK numbers its buckets in the order of their download, origin markers included.
+            assertThat(offlineNoteOperations)
+                    .usingElementComparator(Comparator.comparing(row -> row.substring(row.indexOf(' '))))
+                    .containsExactlyElementsOf(noteOperations);
             long scannedBytes = countScannedBytes();
 
             assertThat(runOnCluster("rules deploy --dry-run " + writeRules(SITES, NOTES)))
@@ -132,7 +138,7 @@ class InPlaceRulesIT extends FaultClusterFixture {
             offline.waitForValues(SITE_SUMMARY, "110 SITE");
             offline.waitForValues("SELECT name FROM parts", "seal");
             assertThat(List.of(listNoteOperations(online), listNoteOperations(offline)))
-                    .containsOnly(noteOperations);
+                    .containsExactly(noteOperations, offlineNoteOperations);
             verifyStream();
         }
     }
