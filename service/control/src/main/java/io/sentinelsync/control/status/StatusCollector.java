@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
+import io.sentinelsync.cluster.metadata.MetadataRoute;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -130,7 +131,7 @@ public final class StatusCollector {
      * Returns nothing without a quorum. A local copy can lack a stream or a partition map that other nodes have, and the
      * status would then depend on the node that is asked.
      */
-    private Optional<MetadataView> readLatestMetadata() {
+    Optional<MetadataView> readLatestMetadata() {
         List<Member> members = cluster.metadata()
                 .getView()
                 .get(MetadataPlacement.KEY)
@@ -139,7 +140,8 @@ public final class StatusCollector {
         long unreachableCount = members.stream()
                 .filter(member -> !cluster.liveness().isAlive(member.id()))
                 .count();
-        if (2 * unreachableCount > members.size()) {
+        // The placement also lists joining members, so its count only spares the timeout once a call has failed.
+        if (2 * unreachableCount > members.size() && cluster.metadata().getRoute() == MetadataRoute.UNKNOWN) {
             return Optional.empty();
         }
         return cluster.metadata()
