@@ -220,7 +220,8 @@ final class MetadataClient {
     private static ServiceException createOldLeaderError(Address address) {
         return new ServiceException(ClusterError.METADATA_UNAVAILABLE, """
                 The member at %s leads with metadata from before the cluster grew. This node keeps its data and waits. \
-                Remedy: start the other metadata voters, or restart that member with an empty disk.\
+                Remedy: if this node was removed from the cluster, restart it with an empty disk. Otherwise start the other \
+                metadata voters, or restart that member with an empty disk.\
                 """.formatted(address));
     }
 
