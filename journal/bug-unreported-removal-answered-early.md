@@ -16,10 +16,7 @@ The check cannot run beside the bump, because the leader learns of a request onl
 An answer can now be committed after its checkpoint. A client without buckets then had that checkpoint without a write checkpoint, and got no other until
 its data changed. The gateway now repeats the checkpoint (`AdmissionTest.repeatsCheckpointAsWriteCheckpointIfRequestIsCommittedLater`).
 
-**What remains.**
-
-- A reference key that the application inserts again between the bump and the check hides the truncation from that one check.
-- An exemption for bulk loads was unsound and [is removed](bug-bulk-load-exemption-answered-early.md).
+Later fixes cover [bulk loads](bug-bulk-load-exemption-answered-early.md) and [scans](bug-out-during-scan.md). A [reinserted reference key](bug-reinserted-reference-key.md) still hides the truncation from one check.
 
 **Tests.** `UnreportedChangeTest`.
 

@@ -7,6 +7,7 @@ import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -206,6 +207,9 @@ class InterleavingTest extends ScenarioTestBase {
                 source.moveCollection(ORDERS, null, false);
                 source.putDocument(ORDERS, 2, FIRST_OWNER, false);
                 loop.scheduleTask(Duration.ofSeconds(1), () -> source.holdsCursors = false);
+            } else {
+                // A poll before the commit of that state would plan the scan before the drop.
+                throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The re-snapshot is not committed yet.");
             }
         };
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request follows a change for which the source has no event. Its answer must include that change (P3). */
 @ParameterizedClass(name = "seed={0}")
@@ -251,6 +252,27 @@ class UnreportedChangeTest extends ScenarioTestBase {
                                 Chunk.ABSENT_IDENTITY)
                         : chunk);
         source.invalidateStreams();
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The check finds the key, and the answer does not wait for the event of its insert.",
+            withExceptions = AssertionError.class)
+    void answersAfterOutWhoseReferenceKeyIsInsertedBeforeCheck() {
+        source.maxReadLagCommits = 0;
+        putParts(0, 10);
+        assertConvergesWithoutResnapshot();
+        source.beforeProbe = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
+        };
+        simulation.truncateCollection(PARTS);
+        source.beforeCheck = () -> {
+            source.beforeCheck = () -> {};
+            putParts(0, 1);
+            source.getLastCommit().deliveryTime = Duration.ofSeconds(2);
+        };
 
         assertAnswerEqualsSource();
     }
