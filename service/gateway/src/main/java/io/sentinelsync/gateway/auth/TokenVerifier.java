@@ -9,7 +9,6 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewaySettings;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -92,9 +92,7 @@ public final class TokenVerifier {
             if (JWSAlgorithm.Family.HMAC_SHA.contains(token.getHeader().getAlgorithm())) {
                 return CompletableFuture.completedFuture(verifyToken(token));
             }
-            return fetchMissingKey(token.getHeader())
-                    .thenApplyAsync(
-                            ignored -> verifyToken(token), isUrgent ? urgentSignatureExecutor : signatureExecutor);
+            return verifyWithPublicKeys(token, isUrgent ? urgentSignatureExecutor : signatureExecutor);
         } catch (ServiceException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -150,10 +148,31 @@ public final class TokenVerifier {
         }
     }
 
-    private CompletableFuture<Void> fetchMissingKey(JWSHeader header) {
-        if (!selectKeys(header).isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+    private CompletableFuture<AuthenticatedUser> verifyWithPublicKeys(SignedJWT token, Executor executor) {
+        JWSHeader header = token.getHeader();
+        List<VerificationKey> keys = selectKeys(header);
+        if (keys.isEmpty()) {
+            return fetchMissingKey(() -> !selectKeys(header).isEmpty())
+                    .thenApplyAsync(ignored -> verifyToken(token), executor);
         }
+        CompletableFuture<AuthenticatedUser> result =
+                CompletableFuture.completedFuture(token).thenApplyAsync(this::verifyToken, executor);
+        if (caches.isEmpty() || hasKeyId(keys)) {
+            return result;
+        }
+        // A key without an ID matches every token, so a rotation shows only as a failed signature.
+        return result.exceptionallyCompose(
+                failure -> ServiceException.hasCode(failure, GatewayError.TOKEN_SIGNATURE_INVALID)
+                        ? fetchMissingKey(() -> hasKeyId(selectKeys(header)))
+                                .thenApplyAsync(ignored -> verifyToken(token), executor)
+                        : result);
+    }
+
+    private static boolean hasKeyId(List<VerificationKey> keys) {
+        return keys.stream().anyMatch(key -> key.keyId() != null);
+    }
+
+    private CompletableFuture<Void> fetchMissingKey(BooleanSupplier isKeyCached) {
         if (!keyFetchWaiters.tryAcquire()) {
             throw GatewayError.LIMIT_EXCEEDED.createException(
                     "This node has %d requests that wait for a JWKS fetch. Retry later."
@@ -163,7 +182,7 @@ public final class TokenVerifier {
         CompletableFuture<Void> laterFetches = awaitCaches(JwksCache::requestNextFetch);
         return awaitCaches(JwksCache::refreshKeys)
                 .thenCompose(ignored ->
-                        selectKeys(header).isEmpty() ? laterFetches : CompletableFuture.<Void>completedFuture(null))
+                        isKeyCached.getAsBoolean() ? CompletableFuture.<Void>completedFuture(null) : laterFetches)
                 .completeOnTimeout(null, KEY_FETCH_WAIT_MILLIS, MILLISECONDS)
                 .whenComplete((ignored, failure) -> keyFetchWaiters.release());
     }
@@ -196,10 +215,6 @@ public final class TokenVerifier {
         List<VerificationKey> signingKeys =
                 keys.stream().filter(key -> key.hasSigned(token)).toList();
         if (signingKeys.isEmpty()) {
-            if (keys.get(0).keyId() == null) {
-                // A key without an ID matches every token, so a rotation shows only as a failed signature.
-                caches.forEach(cache -> Futures.logFailure(cache.refreshKeys()));
-            }
             throw GatewayError.TOKEN_SIGNATURE_INVALID.createException("The token's signature is invalid.");
         }
         try {

@@ -217,6 +217,29 @@ class TokenVerifierTest {
         assertThat(fetchCount).hasValue(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({",TOKEN_SIGNATURE_INVALID", "new,TOKEN_INVALID"})
+    void waitsForFetchWhenKeyWithoutIdHasNotSignedToken(@Nullable String newKeyId, String oldTokenError)
+            throws Exception {
+        JWK oldKey = generateKey("ES256", null);
+        JWK newKey = generateKey("ES256", newKeyId);
+        publishedKeys = new JWKSet(oldKey).toString();
+        TokenVerifier verifier = createVerifier(null);
+        assertThat(startVerification(verifier, signToken(oldKey, Map.of()), false))
+                .isCompletedWithValue("ana");
+
+        publishedKeys = new JWKSet(newKey).toString();
+        CompletableFuture<String> newResult = startVerification(verifier, signToken(newKey, Map.of()), false);
+        assertThat(fetchCount).hasValue(1);
+        now = now.plusSeconds(2);
+        verifier.refreshKeysIfDue();
+        assertThat(newResult.join()).isEqualTo("ana");
+
+        now = now.plusSeconds(2);
+        assertThat(verifyToken(verifier, signToken(oldKey, Map.of()))).isEqualTo(oldTokenError);
+        assertThat(fetchCount).hasValue(3);
+    }
+
     @Test
     void dropsKeysAndAwaitsNewOnesWhenTheOnlySetBecomesEmpty() throws Exception {
         JWK key = generateKey("ES256", "key-1");
@@ -477,7 +500,7 @@ class TokenVerifierTest {
         return "." + Base64URL.encode(signer.sign());
     }
 
-    private static JWK generateKey(String algorithmName, String keyId) throws JOSEException {
+    private static JWK generateKey(String algorithmName, @Nullable String keyId) throws JOSEException {
         JWSAlgorithm algorithm = JWSAlgorithm.parse(algorithmName);
         JWKGenerator<?> generator = switch (algorithmName.substring(0, 2)) {
             case "HS" -> new OctetSequenceKeyGenerator(512);
