@@ -130,13 +130,9 @@ final class DeploymentMethods {
             history = history.withPolicy(
                     computeFingerprint(state.getName(), rollbackText), state.getDeployedPolicy(state.active()));
         }
-        TokenPolicyChange held = state.getHeldPolicyChange();
         for (StreamRecord stream : state.listVersions()) {
             history = history.withPolicy(
-                    computeFingerprint(state.getName(), stream.rulesText()),
-                    held != null && stream.id().equals(held.streamId())
-                            ? held.requested()
-                            : state.getDeployedPolicy(stream));
+                    computeFingerprint(state.getName(), stream.rulesText()), getRequestedPolicy(state, stream));
         }
         return history;
     }
@@ -167,8 +163,28 @@ final class DeploymentMethods {
                 .filter(stream -> candidate == null || !candidate.isRolledBack() || !stream.equals(candidate.stream()))
                 .filter(stream -> hasRules(stream, rules))
                 .findFirst()
+                .map(stream -> isMigrationWithdrawn(state, stream, request, rules) ? state.active() : stream)
                 .filter(stream ->
                         !state.exposesEarlierRows(stream, selectPolicy(state, Optional.of(stream), request, rules)));
+    }
+
+    /** Returns whether {@code stream} repeats the active rules only for further tokens that {@code request} does not accept. */
+    private boolean isMigrationWithdrawn(
+            RuleSetState state, StreamRecord stream, DeployRequest request, SyncRules rules) {
+        StreamRecord active = state.active();
+        if (!mayDiscardCandidate(state)
+                || !hasRules(active, rules)
+                || !state.exposesEarlierRows(active, getRequestedPolicy(state, stream))) {
+            return false;
+        }
+        TokenPolicy policy = selectPolicy(state, Optional.of(stream), request, rules);
+        return !state.exposesEarlierRows(active, policy)
+                && policy.equals(selectPolicy(state, Optional.of(active), request, rules));
+    }
+
+    private static TokenPolicy getRequestedPolicy(RuleSetState state, StreamRecord stream) {
+        TokenPolicyChange held = state.getHeldPolicyChange();
+        return held != null && stream.id().equals(held.streamId()) ? held.requested() : state.getDeployedPolicy(stream);
     }
 
     private boolean hasRules(StreamRecord stream, SyncRules rules) {

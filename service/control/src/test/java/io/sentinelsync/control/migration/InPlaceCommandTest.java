@@ -13,6 +13,8 @@ import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
 import io.sentinelsync.control.migration.RuleSets.DeployResult;
+import io.sentinelsync.rules.RequestContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -24,8 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The operator's commands around changes in place. */
 class InPlaceCommandTest {
     private final FakeMetadata metadata = new FakeMetadata();
+    private final List<RequestContext> users = new ArrayList<>();
     private final RuleSets ruleSets =
-            new RuleSets(metadata, (code, streamId, message) -> {}, name -> List.of(), new ScriptedPlanner(), "app");
+            new RuleSets(metadata, (code, streamId, message) -> {}, name -> users, new ScriptedPlanner(), "app");
 
     @BeforeEach
     void deployFirstVersion() {
@@ -160,6 +163,24 @@ class InPlaceCommandTest {
 
         assertThat(getState().active().findLatestTokenPolicy()).contains(TokenPolicy.ofAudience("north"));
         assertThat(getState().candidate().stream().rulesText()).contains("second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void discardsStreamOfMistypedAudienceAtItsCorrection(boolean isHeld) {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("second");
+        if (isHeld) {
+            users.add(new RequestContext("{\"aud\": [\"north\"]}", "{}", true, List.of()));
+        }
+        ruleSets.deployRules("north", createRequest("second", List.of("nroth"), false), 0);
+        assertThat(getState().getHeldPolicyChange() != null).isEqualTo(isHeld);
+
+        ruleSets.deployRules("north", createRequest("second", List.of("north"), false), 0);
+
+        assertThat(getState().getLatestVersion()).isEqualTo(getState().active());
+        assertThat(getState().tokenPolicy()).isEqualTo(TokenPolicy.ofAudience("north"));
+        assertThat(getState().getHeldPolicyChange()).isNull();
     }
 
     @Test
