@@ -44,6 +44,18 @@ class InboundFailureTest {
     }
 
     @Test
+    void failsProbeIfOnePeerCannotCallItAndAnotherHasTheFeed() throws Exception {
+        try (var healthyPeer = new GatewayFixture()) {
+            putGatewayRecord(gateway, "node-3", healthyPeer.getRpcAddress());
+            putGatewayRecord(healthyPeer, "node-1", gateway.getRpcAddress());
+            peer.cluster.setFeedsLive(false);
+            gateway.cluster.setFeedsLive(false);
+
+            gateway.waitForProbeStatus(503);
+        }
+    }
+
+    @Test
     void staysReadyIfPeerCanCallIt() {
         putGatewayRecord(peer, "node-1", gateway.getRpcAddress());
         gateway.cluster.setFeedsLive(false);

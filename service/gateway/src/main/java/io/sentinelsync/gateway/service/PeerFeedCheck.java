@@ -31,15 +31,13 @@ import java.util.function.Supplier;
 final class PeerFeedCheck {
     record Query(List<StreamId> liveStreams, List<StreamId> lostStreams) {}
 
-    record InboundQuery(NodeId sender, Query feeds) {}
-
     /** Needs feature level 4. Returns whether the called gateway serves all live streams and one of the lost ones. */
     private static final RpcMethod<Query, Boolean> COMPARE_FEEDS = new RpcMethod<>(
             "gateway.compareFeeds", TrafficClass.CONTROL, Codec.ofJson(Query.class), RpcMethod.ACKNOWLEDGEMENT);
 
-    /** Like {@link #COMPARE_FEEDS}, but returns false if the called gateway can call the sender. Earlier releases fail it. */
-    private static final RpcMethod<InboundQuery, Boolean> CHECK_INBOUND = new RpcMethod<>(
-            "gateway.checkInbound", TrafficClass.CONTROL, Codec.ofJson(InboundQuery.class), RpcMethod.ACKNOWLEDGEMENT);
+    /** Returns whether the called gateway fails to call the sender. Earlier releases do not serve it. */
+    private static final RpcMethod<NodeId, Boolean> CHECK_INBOUND = new RpcMethod<>(
+            "gateway.checkInbound", TrafficClass.CONTROL, Codec.ofJson(NodeId.class), RpcMethod.ACKNOWLEDGEMENT);
 
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
     private static final Duration CALLBACK_TIMEOUT = TIMEOUT.dividedBy(2);
@@ -48,7 +46,7 @@ final class PeerFeedCheck {
     private final class Comparison<Q> {
         private final RpcMethod<Q, Boolean> method;
         private CompletableFuture<Boolean> result = completedFuture(false);
-        private boolean hasBetterPeer;
+        private boolean hasPositiveAnswer;
 
         Comparison(RpcMethod<Q, Boolean> method) {
             this.method = method;
@@ -58,9 +56,9 @@ final class PeerFeedCheck {
         boolean pollPeers(boolean isNeeded, Supplier<Q> queryFactory) {
             if (!isNeeded) {
                 result = completedFuture(false);
-                hasBetterPeer = false;
+                hasPositiveAnswer = false;
             } else if (result.isDone()) {
-                hasBetterPeer = result.join();
+                hasPositiveAnswer = result.join();
                 Q query = queryFactory.get();
                 result = Futures.collectResults(
                                 cluster.metadata().getView().list(NodeRecord.TABLE).stream()
@@ -70,7 +68,7 @@ final class PeerFeedCheck {
                                 isBetter -> isBetter)
                         .thenApply(answers -> answers.contains(true));
             }
-            return hasBetterPeer;
+            return hasPositiveAnswer;
         }
     }
 
@@ -79,7 +77,8 @@ final class PeerFeedCheck {
     private final Supplier<Map<StreamId, Boolean>> feedLiveness;
     private final BooleanSupplier isReady;
     private final Comparison<Query> feedComparison = new Comparison<>(COMPARE_FEEDS);
-    private final Comparison<InboundQuery> inboundComparison = new Comparison<>(CHECK_INBOUND);
+    private final Comparison<NodeId> callbackCheck = new Comparison<>(CHECK_INBOUND);
+    private final Comparison<Query> inboundComparison = new Comparison<>(COMPARE_FEEDS);
 
     /** {@code feedLiveness} returns whether each of this gateway's feeds is live. */
     PeerFeedCheck(
@@ -110,15 +109,14 @@ final class PeerFeedCheck {
     }
 
     /**
-     * Like {@link #detectBetterPeer}, but the other gateway must be unable to call this one. A member pushes a feed on a connection
+     * Like {@link #detectBetterPeer}, but some gateway must be unable to call this one. A member pushes a feed on a connection
      * that it opens, so this node's own heartbeats and reads do not show that fault.
      */
     boolean detectInboundFailure() {
         Map<StreamId, Boolean> liveness = feedLiveness.get();
+        boolean hasFailedCallback = callbackCheck.pollPeers(liveness.containsValue(false), cluster::nodeId);
         return inboundComparison.pollPeers(
-                liveness.containsValue(false),
-                () -> new InboundQuery(
-                        cluster.nodeId(), new Query(listStreams(liveness, true), listStreams(liveness, false))));
+                hasFailedCallback, () -> new Query(listStreams(liveness, true), listStreams(liveness, false)));
     }
 
     private static List<StreamId> listStreams(Map<StreamId, Boolean> liveness, boolean isLive) {
@@ -127,14 +125,14 @@ final class PeerFeedCheck {
                 .toList();
     }
 
-    private CompletableFuture<Boolean> answerInboundQuery(InboundQuery query) {
+    private CompletableFuture<Boolean> answerInboundQuery(NodeId senderId) {
         return cluster.metadata()
                 .getView()
-                .get(NodeRecord.TABLE.getKey(query.sender()))
+                .get(NodeRecord.TABLE.getKey(senderId))
                 .map(sender -> cluster.rpc()
                         .call(sender.address(), PeerReadinessCheck.GET_READINESS, true, CALLBACK_TIMEOUT)
                         .thenApply(ignored -> false)
-                        .exceptionallyCompose(failure -> answerQuery(query.feeds())))
+                        .exceptionally(failure -> true))
                 .orElseGet(() -> completedFuture(false));
     }
 
