@@ -9,9 +9,12 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -25,7 +28,9 @@ import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcError;
+import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.RpcSettings;
+import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.ChangeCursor;
@@ -42,7 +47,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -241,6 +249,44 @@ class ProvisionalSpoolTest {
 
             await().atMost(TIMEOUT).ignoreExceptions().until(() -> fetchLastServedCounter() >= 35);
             assertThat(fetchLastServedCounter()).isEqualTo(35);
+        }
+    }
+
+    @Test
+    void closesWithoutHandoverAfterEventLoopsHaveStopped() {
+        // A peer without a reader, a resume point or any events.
+        var getEmptyState = new RpcMethod<Boolean, Boolean>(
+                "ingest.getState",
+                TrafficClass.CONTROL,
+                RpcMethod.ACKNOWLEDGEMENT,
+                new Codec<>(
+                        (unused, writer) -> writer.writeBoolean(false)
+                                .writeBoolean(false)
+                                .writeBoolean(false)
+                                .writeVarLong(0),
+                        reader -> true));
+        try (Rpc peerRpc = Rpc.start(RpcSettings.forLoopback(0))) {
+            var heartbeatCount = new AtomicInteger();
+            peerRpc.register(getEmptyState, request -> {
+                heartbeatCount.incrementAndGet();
+                return CompletableFuture.completedFuture(true);
+            });
+            var peer = new Member(new NodeId("node-2"), peerRpc.getAddress());
+            addStream();
+            metadata.update((view, changes) -> {
+                changes.put(
+                        NodeRecord.TABLE.getKey(peer.id()),
+                        NodeRecord.createActive(peer.id(), peerRpc.getAddress(), "zone", Set.of(Role.values())));
+                changes.put(
+                        SpoolPlacement.KEY,
+                        new SpoolPlacement(List.of(new Member(NODE_ID, rpc.getAddress()), peer), List.of()));
+            });
+            IngestService service = startService(null);
+            await().atMost(TIMEOUT).until(() -> heartbeatCount.get() >= 3);
+
+            rpc.getEventLoops().shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+
+            assertThat(CompletableFuture.runAsync(service::close)).succeedsWithin(TIMEOUT);
         }
     }
 
