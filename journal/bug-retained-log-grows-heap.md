@@ -11,4 +11,4 @@ at an estimated 200 bytes each.
 **Test.** `ReplicatedLogTest.keepsOnlyRetainedEntryCountForAbsentMember`.
 
 **Cost.** A member that has missed more entries needs a Raft snapshot. Clients' subscriptions get up to 1% less of a small heap. Entries that are kept for
-storage nodes, or for a member that is receiving a Raft snapshot, are still limited only in bytes.
+a member that is receiving a Raft snapshot are still limited only in bytes. Those for storage nodes have [their own limit](bug-log-for-storage-exhausts-heap.md).

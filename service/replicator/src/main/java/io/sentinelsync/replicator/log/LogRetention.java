@@ -28,6 +28,12 @@ public final class LogRetention {
     /** Sizes are known only to one sample, so a lower limit would drop readers that are current. */
     private static final int MIN_SAMPLES_PER_LIMIT = 4;
 
+    /** The records of the entries that all streams keep for storage nodes take at most this fraction of the heap. */
+    private static final int HEAP_DIVISOR = 16;
+
+    /** Ratis keeps a record on the heap for every entry of a log, whatever the entry's size. */
+    private static final int HEAP_BYTES_PER_ENTRY = 240;
+
     /**
      * A storage node that holds partitions.
      *
@@ -60,6 +66,11 @@ public final class LogRetention {
         totalBytes = offsets.lastEntry().getValue();
     }
 
+    /** Returns how many entries each of a node's {@code streamCount} logs may keep for storage nodes that are behind. */
+    public static long computeMaxEntryCount(long heapBytes, int streamCount) {
+        return heapBytes / HEAP_DIVISOR / HEAP_BYTES_PER_ENTRY / Math.max(1, streamCount);
+    }
+
     /** Counts an entry, and returns whether that added a sample which should be stored. */
     synchronized boolean recordEntry(long index, int size) {
         totalBytes += size;
@@ -81,6 +92,11 @@ public final class LogRetention {
         return new IndexChange(IndexKeys.LOG_OFFSETS, writer.toBytes());
     }
 
+    /** Applies only the limit in bytes. */
+    long selectPurgeIndex(List<LogReader> readers, long shareBytes) {
+        return selectPurgeIndex(readers, shareBytes, 0);
+    }
+
     /**
      * Returns the lowest flushed index, after dropping the readers for which no log is kept. If the remaining readers have
      * a copy of every partition, a failed reader is dropped at once, and any other when it retains more than the limit.
@@ -88,8 +104,9 @@ public final class LogRetention {
      * advanced reader is never dropped.
      *
      * @param shareBytes this log's share of the free space, which lowers the limit
+     * @param minReaderIndex a reader below it retains too many entries, and is dropped only if the others have every partition
      */
-    synchronized long selectPurgeIndex(List<LogReader> readers, long shareBytes) {
+    synchronized long selectPurgeIndex(List<LogReader> readers, long shareBytes, long minReaderIndex) {
         Deque<LogReader> retained = readers.stream()
                 .sorted(Comparator.comparingLong(LogReader::flushedIndex))
                 .collect(Collectors.toCollection(ArrayDeque::new));
@@ -97,7 +114,7 @@ public final class LogRetention {
             LogReader slowest = retained.remove();
             boolean exceedsLimit = estimateBytesAfter(slowest.flushedIndex()) > computeLimitBytes(shareBytes);
             boolean isDropped = hasEveryPartition(retained)
-                    ? slowest.isFailed() || exceedsLimit
+                    ? slowest.isFailed() || exceedsLimit || slowest.flushedIndex() < minReaderIndex
                     : slowest.isFailed() && exceedsLimit;
             if (retained.isEmpty() || !isDropped) {
                 return slowest.flushedIndex();

@@ -47,6 +47,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
         long getLogShareBytes();
 
+        /** Returns how many entries the heap can keep for storage nodes that are behind. */
+        default long getMaxRetainedEntryCount() {
+            return Long.MAX_VALUE;
+        }
+
         void onLeadershipChanged(boolean isLeader);
     }
 
@@ -61,6 +66,12 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     private CompletableFuture<Long> lastFlush;
     private long lastFlushNanos = System.nanoTime();
     private long unflushedBytes;
+
+    /**
+     * The durable index when the latest flush began. Later entries do not count against {@link Owner#getMaxRetainedEntryCount},
+     * because at a high rate a current storage node exceeds that count between two of its own flushes.
+     */
+    private volatile long previousFlushedIndex;
 
     /** Takes ownership of {@code index}. */
     public StreamStateMachine(RocksIndex index, long maxLogBytes, Executor flushExecutor, Owner owner) {
@@ -124,11 +135,23 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
                 unflushedBytes = 0;
                 lastFlushNanos = System.nanoTime();
                 long previousIndex = flushedIndex;
+                previousFlushedIndex = previousIndex;
                 lastFlush = CompletableFuture.supplyAsync(
                         () -> index.flush() ? appliedIndex : previousIndex, flushExecutor);
             }
         }
-        return Math.min(flushedIndex, retention.selectPurgeIndex(owner.listLogReaders(), getLogShareBytes()));
+        return Math.min(flushedIndex, selectPurgeIndex(owner.listLogReaders()));
+    }
+
+    /**
+     * Returns whether a storage node that cannot be dropped retains more entries than the heap allows, in a log that starts at
+     * {@code firstIndex}. The leader must then stop appending. Thread-safe.
+     */
+    public boolean exceedsRetainedEntryLimit(long firstIndex) {
+        long minReaderIndex = computeMinReaderIndex();
+        return firstIndex < minReaderIndex
+                && retention.selectPurgeIndex(owner.listLogReaders(), getLogShareBytes(), minReaderIndex)
+                        < minReaderIndex;
     }
 
     /** A Raft snapshot copies the index's files without reading their blocks, so it would spread a damaged one. */
@@ -179,7 +202,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
         List<LogRetention.LogReader> readers = owner.listLogReaders().stream()
                 .filter(reader -> !reader.isFailed())
                 .toList();
-        return readers.isEmpty() ? Long.MAX_VALUE : retention.selectPurgeIndex(readers, getLogShareBytes());
+        return readers.isEmpty() ? Long.MAX_VALUE : selectPurgeIndex(readers);
     }
 
     @Override
@@ -213,6 +236,14 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
         index.close();
     }
 
+    private long selectPurgeIndex(List<LogRetention.LogReader> readers) {
+        return retention.selectPurgeIndex(readers, getLogShareBytes(), computeMinReaderIndex());
+    }
+
+    private long computeMinReaderIndex() {
+        return previousFlushedIndex - owner.getMaxRetainedEntryCount();
+    }
+
     private void replaceState(@Nullable Path directory) throws IOException {
         index.replaceDatabase(directory);
         loadState();
@@ -225,6 +256,8 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
         retention = new LogRetention(maxLogBytes, index.readValue(IndexKeys.LOG_OFFSETS));
         flushedIndex = state.head().position().index();
         lastFlush = CompletableFuture.completedFuture(flushedIndex);
+        // No storage node has reported yet after a start.
+        previousFlushedIndex = 0;
         unflushedBytes = 0;
     }
 }

@@ -235,6 +235,8 @@ final class LeaderTerm implements AutoCloseable {
             storageStall = storageStalls.findStall(
                     storageLag, member.getState().head().hasIncompleteSnapshot(), System.nanoTime());
         }
+        // A seal must not wait for storage that has lost every copy.
+        Reason retentionStall = isSealRequested ? null : member.findRetentionStall(log);
         OptionalLong recoveryLowerBoundId = recoveryFence.findLowerBoundId(hasObservedBarrier);
         current.callProtocol((protocol, nowNanos) -> {
             protocol.observeRuleSet(Math.max(lowerBound, recoveryLowerBoundId.orElse(0)), 0);
@@ -246,6 +248,9 @@ final class LeaderTerm implements AutoCloseable {
                     .orElseGet(() -> isPaused
                             ? Reason.of(ReplicatorError.STREAM_PAUSED, PAUSE_MESSAGE.formatted(stream.id()))
                             : diskGuard.findStall(diskBytes));
+            if (suspension == null) {
+                suspension = retentionStall;
+            }
             protocol.setSuspension(suspension);
             isSuspended = suspension != null;
             if (protocol.hasObservedOwnBarrier()) {

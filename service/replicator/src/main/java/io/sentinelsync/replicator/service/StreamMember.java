@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
@@ -208,6 +209,18 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return storageLag.measureLag(listLogReaders(), System.nanoTime());
     }
 
+    /** Returns the reason to stop reading the source if {@code openLog} can neither be purged nor grow within the heap. */
+    @Nullable
+    Reason findRetentionStall(ReplicatedLog openLog) {
+        return stateMachine.exceedsRetainedEntryLimit(openLog.getFirstIndex())
+                ? Reason.of(ReplicatorError.STORAGE_LAGGING, """
+                        The log keeps more than maxRetainedEntryCount=%d entries that no copy of a partition has flushed. Each \
+                        takes heap, so the stream has stopped reading the source. It resumes by itself. Remedy: restart the \
+                        storage nodes that are down, and free or repair their disks.\
+                        """.formatted(getMaxRetainedEntryCount()))
+                : null;
+    }
+
     boolean isRetentionExhausted() {
         return stateMachine.getRetention().isNearlyExhausted(listLogReaders(), getLogShareBytes());
     }
@@ -271,11 +284,18 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
 
     @Override
     public long getLogShareBytes() {
-        return context.diskBudget()
-                .getLogShareBytes((int) context.cluster().metadata().getView().list(StreamPlacement.TABLE).stream()
-                        .filter(placement ->
-                                placement.hasMember(context.cluster().nodeId()))
-                        .count());
+        return context.diskBudget().getLogShareBytes(countLocalStreams());
+    }
+
+    @Override
+    public long getMaxRetainedEntryCount() {
+        return LogRetention.computeMaxEntryCount(MemoryBudget.getHeapBytes(), countLocalStreams());
+    }
+
+    private int countLocalStreams() {
+        return (int) context.cluster().metadata().getView().list(StreamPlacement.TABLE).stream()
+                .filter(placement -> placement.hasMember(context.cluster().nodeId()))
+                .count();
     }
 
     @Override

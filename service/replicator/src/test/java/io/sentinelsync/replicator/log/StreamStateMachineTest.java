@@ -41,6 +41,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +59,9 @@ class StreamStateMachineTest {
         final List<FeedEntry> publishedEntries = new CopyOnWriteArrayList<>();
         volatile StreamHead resetHead;
         volatile long flushedIndex;
+        volatile long maxRetainedEntryCount = Long.MAX_VALUE;
+        volatile Supplier<List<LogRetention.LogReader>> readers = () ->
+                List.of(new LogRetention.LogReader(new StorageProgress(flushedIndex, flushedIndex, null), true, false));
 
         @Override
         public void publishEntry(FeedEntry entry) {
@@ -71,8 +75,12 @@ class StreamStateMachineTest {
 
         @Override
         public List<LogRetention.LogReader> listLogReaders() {
-            return List.of(
-                    new LogRetention.LogReader(new StorageProgress(flushedIndex, flushedIndex, null), true, false));
+            return readers.get();
+        }
+
+        @Override
+        public long getMaxRetainedEntryCount() {
+            return maxRetainedEntryCount;
         }
 
         @Override
