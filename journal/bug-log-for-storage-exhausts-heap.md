@@ -10,7 +10,7 @@ hangs flushes nothing and never counts as failed.
 partition. Otherwise the count purges nothing, and the leader stalls with `STORAGE_LAGGING`, unless a seal is requested. The entries since the document
 index's previous flush, those of 30 to 60 s, do not count: at a high rate, a current storage node would exceed the limit between two of its flushes.
 
-**Test.** `RetainedEntryLimitTest`.
+**Test.** `RetainedEntryLimitTest`. In the same scenario, no node exits in 800 s: the records reach about 26,000, and then stay below 10,000.
 
 **Cost.** A storage node that has missed more entries, 280,000 for each GiB of heap divided among the streams, copies its partitions from a peer. If no
 copy of a partition flushes for that long, confirmations stop for all partitions of the stream. Only the leader's limit stalls a stream, so a follower with

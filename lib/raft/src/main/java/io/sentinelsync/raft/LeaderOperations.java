@@ -50,6 +50,9 @@ final class LeaderOperations {
 
     private static final long STOP_RETRY_DELAY_MILLIS = 20;
 
+    /** A log is purged only up to its last entry with data, and each later no-op entry keeps a record on every member's heap. */
+    private static final int MAX_CONSECUTIVE_NO_OP_COUNT = 256;
+
     private final RatisMember member;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
@@ -117,8 +120,11 @@ final class LeaderOperations {
 
     CompletableFuture<Void> confirmLeadership() {
         long term = division.getInfo().getCurrentTerm();
-        if (member.getAppenders().stream()
-                .noneMatch(appender -> appender.getHealth().isDiskFull())) {
+        boolean isAtNoOpLimit = member.getAdapter().isLeading()
+                && member.getAdapter().countRecordsAfterData() >= MAX_CONSECUTIVE_NO_OP_COUNT;
+        if (!isAtNoOpLimit
+                && member.getAppenders().stream()
+                        .noneMatch(appender -> appender.getHealth().isDiskFull())) {
             return commitNoOp().thenAccept(appliedIndex -> {});
         }
         if (!member.getAdapter().isLeading()) {

@@ -30,7 +30,8 @@ public interface ReplicatedLog extends AutoCloseable {
      * Completes once the state machine has applied, or has been told of, everything that was committed before the call. While
      * a follower refuses entries for lack of disk space, it needs only a majority's answers to a heartbeat, so unlike {@link
      * #commitNoOp} it proves nothing about the followers' logs. Leader only, but in that state an elected member that is not
-     * ready qualifies if it has applied every entry of its log.
+     * ready qualifies if it has applied every entry of its log. A ready leader also uses heartbeats while its log ends with many
+     * no-op entries, which cannot be purged.
      */
     CompletableFuture<Void> confirmLeadership();
 

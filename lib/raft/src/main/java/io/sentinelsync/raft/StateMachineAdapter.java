@@ -49,8 +49,8 @@ final class StateMachineAdapter extends BaseStateMachine {
     private volatile long truncationCountAtLastApply;
     private volatile boolean fragmentReadFailed;
 
-    @GuardedBy("this")
-    private long stateIndex;
+    /** Written only under the monitor. */
+    private volatile long stateIndex;
 
     @GuardedBy("this")
     private EntryId lastCompleteEntry;
@@ -79,6 +79,11 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    /** Returns how many applied records follow the last entry with data. No purge can delete them. Does not block. */
+    long countRecordsAfterData() {
+        return appliedIndex - stateIndex;
     }
 
     /** Returns whether a truncation can have overlapped the read of the record after the last applied one. */
