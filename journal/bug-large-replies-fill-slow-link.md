@@ -4,7 +4,7 @@ Found by an independent model tester.
 
 **Symptom.** On a link of 50 Mbit/s, a backlog of 40 MB in documents of 500 KB stopped confirmations for 78 to 178 s. The link carried 622 MB to apply 17 MB.
 
-**Cause.** A reply that is still arriving counts as silence, so its cursor was reopened. Each new cursor assumed small events and asked for another full reply,
+**Cause.** A reply that was still arriving counted as silence, so its cursor was reopened. Each new cursor assumed small events and asked for another full reply,
 while the abandoned ones were still being transferred.
 
 **Fix.** `TransferLimit` belongs to the history of a reader's or stream's cursors, and also learns from abandoned replies. After a large, slow reply it limits

@@ -18,7 +18,7 @@ public interface ChangeCursor extends AutoCloseable {
     /**
      * Returns whether the source advanced through its change log during the last fetch, even if that returned no events.
      * Skipping the writes to other collections can take hours and a reopen repeats it, so a caller that closes silent
-     * cursors must count this as activity.
+     * cursors must count this as activity. A reopened cursor also advances while a slow reply arrives.
      */
     default boolean hasAdvanced() {
         return false;

@@ -45,6 +45,7 @@ final class ChangeBatchReader implements RawEventReader {
     private final PinnedSession session;
     private final Duration sessionTimeout;
     private final BatchSizer batchSizer;
+    private final long counterAtOpen;
 
     /** The session of a monitored cursor. It leaves {@code session} free for other commands during a getMore. */
     private final @Nullable PinnedSession monitoredSession;
@@ -70,6 +71,7 @@ final class ChangeBatchReader implements RawEventReader {
         this.executor = executor;
         sessionTimeout = history.timeout().getTimeout();
         batchSizer = new BatchSizer(sessionTimeout);
+        counterAtOpen = history.lastCounter().get();
         ServerAddress server = requireNonNull(session.getServer());
         monitoredSession =
                 history.needsLongGetMore().get() ? clients.openBoundSession(server, MONITORED_READ_TIMEOUT) : null;
@@ -87,7 +89,7 @@ final class ChangeBatchReader implements RawEventReader {
         resumeTokenHash = cursor.getResumeTokenHash();
     }
 
-    /** Returns the next events. They are empty while a monitored getMore is still running. */
+    /** Returns the next events. They are empty while a getMore is still running on another thread. */
     @Override
     public List<Bytes> readBatch(long targetBytes) {
         CommandCursor current = requireNonNull(cursor);
@@ -124,6 +126,10 @@ final class ChangeBatchReader implements RawEventReader {
     public void close() {
         try (session;
                 monitoredSession) {
+            if (monitoredSession == null && pendingBatch != null) {
+                // The getMore uses session, which is not thread-safe.
+                pendingBatch.exceptionally(failure -> List.of()).join();
+            }
             if (cursor != null) {
                 cursor.killCursor(session);
             }
@@ -132,7 +138,9 @@ final class ChangeBatchReader implements RawEventReader {
 
     private List<Bytes> readDirectly(CommandCursor current, BsonDocument getMoreOptions) {
         try {
-            return recordReply(current, runGetMore(current, getMoreOptions));
+            return pendingBatch == null && history.lastCounter().get() > counterAtOpen
+                    ? recordReply(current, runGetMore(current, getMoreOptions))
+                    : pollReply(current, getMoreOptions);
         } catch (SourceException e) {
             if (dialect == SourceDialect.MONGODB
                     && ServiceException.hasCode(e, SourceError.SOURCE_TIMEOUT)
@@ -141,6 +149,26 @@ final class ChangeBatchReader implements RawEventReader {
             }
             throw e;
         }
+    }
+
+    /**
+     * Reports a reply that is still arriving as an advance, because the caller may have closed the previous cursor as silent during
+     * the same reply. The read timeout applies to each read of the socket, so a getMore that outlasts it, and the connect timeout
+     * of twice the base timeout, is receiving bytes. After a new sentinel event, the cursor reads on the caller's thread.
+     */
+    private List<Bytes> pollReply(CommandCursor current, BsonDocument getMoreOptions) {
+        Duration pollTimeout = history.timeout().getAwaitTime();
+        if (pendingBatch == null) {
+            pendingBatch = runAsync(() -> runGetMore(current, getMoreOptions));
+            pollTimeout = pollTimeout.plus(sessionTimeout).plus(clients.getBaseTimeout());
+        }
+        Optional<List<Bytes>> batch = awaitResult(pendingBatch, pollTimeout);
+        if (batch.isEmpty()) {
+            hasAdvanced = true;
+            return List.of();
+        }
+        pendingBatch = null;
+        return recordReply(current, batch.get());
     }
 
     private List<Bytes> readMonitored(CommandCursor current, BsonDocument getMoreOptions) {
