@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Range;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -235,12 +237,19 @@ final class CheckpointRequests {
                 environment.metadataReader().get(),
                 (metadata, failure) -> {
                     request.isReadingEpoch = false;
-                    if (failure == null && !request.answer.isDone()) {
+                    if (failure == null && !request.answer.isDone() && hasSameRoutedStream(request, metadata)) {
                         request.epoch = SentinelEpoch.readFrom(metadata);
                         completeOrResend(request);
                     }
                 },
                 actorExecutor);
+    }
+
+    /** A stale routing would bypass the stream that serves the client, which then awaits no cutover request. */
+    private boolean hasSameRoutedStream(PendingRequest request, MetadataView metadata) {
+        return metadata.get(RuleSetRecord.TABLE.getKey(router.getRouting().name()))
+                .filter(routing -> routing.getRoutedStream(request.userKey).equals(getRoutedStream(request)))
+                .isPresent();
     }
 
     /** A bump from before the counter passed the fence cannot be the answer, so the nonce needs another. */

@@ -409,7 +409,7 @@ public final class RuleSetActor {
     }
 
     private void scheduleMisroutedSessions() {
-        sessionsByUser.values().stream().filter(router::isMisrouted).forEach(scheduler::scheduleSession);
+        sessionsByUser.values().stream().filter(router::isMisrouted).forEach(Session::markMisrouted);
     }
 
     private final class ViewListener implements StreamView.Listener {

@@ -48,8 +48,10 @@ public final class Session {
     private @Nullable StreamView awaitedView;
     /** The view to which this session may move, because its stream has committed that request. */
     private @Nullable StreamView nextView;
-    /** Set if the client connected with another stream's data, so that even its first view needs a cutover request. */
+    /** Set if the client can hold another stream's data or answer, so that even {@link #view} needs a cutover request. */
     private boolean needsInitialCutover;
+    /** Set if the user was routed to another stream since {@link #view} last served this session. */
+    private boolean wasMisrouted;
 
     private @Nullable CheckpointTransfer transfer;
     private UserInspection.@Nullable Connection finalDescription;
@@ -234,6 +236,11 @@ public final class Session {
         }
     }
 
+    void markMisrouted() {
+        wasMisrouted = true;
+        actor.getScheduler().scheduleSession(this);
+    }
+
     void requireCheckpoint(long checkpointId) {
         requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
         actor.getScheduler().scheduleSession(this);
@@ -361,6 +368,15 @@ public final class Session {
             abandonTransfer();
             if (routedView == nextView) {
                 switchView(routedView);
+            }
+        } else if (wasMisrouted) {
+            wasMisrouted = false;
+            if (actor.getRouter().mayHaveBypassed(this, routedView)) {
+                abandonTransfer();
+                needsInitialCutover = true;
+                // An earlier cutover request can precede the answer.
+                nextView = null;
+                setAwaitedView(null);
             }
         }
         needsInitialCutover &= routedView != nextView;
@@ -507,6 +523,7 @@ public final class Session {
             view.removeSession(this);
         }
         view = newView;
+        wasMisrouted = false;
         authorizedRevision = NO_REVISION;
         if (newView != null) {
             newView.addSession(this);

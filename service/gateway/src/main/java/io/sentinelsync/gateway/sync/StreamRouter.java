@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.stream.StreamHead;
 import java.time.Duration;
 import java.util.Collection;
@@ -22,7 +23,7 @@ import java.util.Map;
  * change. Without that wait, a stream that is stalled, or has not noticed a restore of the source, could complete a
  * high checkpoint that lacks a write which the other stream has confirmed. Meanwhile the client receives nothing,
  * because the rules of its previous stream no longer apply to it. A client that connects with another stream's buckets
- * waits in the same way.
+ * waits in the same way, and so does one that returns to a stream which its answer may have bypassed.
  */
 final class StreamRouter {
     /** How long a connect or a checkpoint request waits for a stream to which its user is not routed. */
@@ -116,7 +117,28 @@ final class StreamRouter {
             // An idle stream would otherwise pass the minimum only at its next keepalive.
             cutoverRequests.scheduleRequest();
         }
-        session.startSync(routedView, minimumCheckpointId, needsCutover(origin, routedView));
+        session.startSync(
+                routedView,
+                minimumCheckpointId,
+                needsCutover(origin, routedView) || (origin.hasBuckets() && mayHaveBypassed(session, routedView)));
+    }
+
+    /**
+     * Returns whether the session's user can hold an answer that bypassed {@code routedView}, and that no catalog check of that
+     * stream has followed. A stream lifts its fence without a check, and the lifted fence stays in the metadata.
+     */
+    boolean mayHaveBypassed(Session session, StreamView routedView) {
+        StreamFence fence = epoch.findFence(routedView.getStreamId()).orElse(null);
+        if (fence == null) {
+            return false;
+        }
+        if (routing.getPossibleStreams(session.getUserKey()).size() > 1) {
+            return true;
+        }
+        // Such an answer of a deleted stream is above a fence, and at most the lower bound.
+        long lowerBound = routing.checkpointLowerBound();
+        return (fence.generation() > 1 || fence.getMaxCheckpointId() < lowerBound)
+                && routedView.getLastRequestCheckpointId() < lowerBound;
     }
 
     /**

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All users are routed to the new stream, and the old one is kept for a rollback. */
 class UnroutedStreamTest {
@@ -185,6 +187,109 @@ class UnroutedStreamTest {
         simulation.deliverMessages();
 
         assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withholdsBypassedStreamFromItsReconnectingClientUntilItCommitsRequest(boolean deletesNewStream) {
+        SimulatedClient ana = connectToOldStream();
+        ana.disconnect();
+        cluster.routeToCandidate(newStream, 1000);
+        long answerId = requestBypassingAnswer();
+        if (deletesNewStream) {
+            newStream.sealLog();
+            cluster.routeToStream(oldStream, answerId);
+        } else {
+            cluster.routeToCandidate(newStream, 0);
+        }
+        // The old stream lifts its fence, and publishes at the next bump.
+        publishOn(oldStream);
+        ana.connectTo(simulation.actors.get(0));
+        simulation.deliverMessages();
+
+        assertConfirmationAwaitsCommittedRequest(ana, answerId);
+    }
+
+    @Test
+    void withholdsBypassedStreamFromSessionThatNeverLeftItUntilItCommitsRequest() {
+        SimulatedClient ana = connectToOldStream();
+        cluster.dropMetadataListeners();
+        cluster.subscribe(simulation.actors.get(1)::updateRouting);
+        cluster.routeToCandidate(newStream, 1000);
+        long answerId = requestBypassingAnswer();
+        // The client's gateway applies the routing late, so the new stream commits no cutover request.
+        cluster.subscribe(simulation.actors.get(0)::updateRouting);
+        simulation.actors.get(0).updateRouting(cluster.getView());
+        simulation.deliverMessages();
+        cluster.routeToCandidate(newStream, 0);
+        simulation.deliverMessages();
+        publishOn(oldStream);
+
+        assertConfirmationAwaitsCommittedRequest(ana, answerId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The session's gateway sees no routing change; see journal/bug-bypassed-stream-confirms-early.md",
+            withExceptions = AssertionError.class)
+    void withholdsBypassedStreamAtGatewayThatMissesBothRoutingChanges() {
+        SimulatedClient ana = connectToOldStream();
+        cluster.dropMetadataListeners();
+        cluster.subscribe(simulation.actors.get(1)::updateRouting);
+        cluster.routeToCandidate(newStream, 1000);
+        long answerId = requestBypassingAnswer();
+        cluster.routeToCandidate(newStream, 0);
+        publishOn(oldStream);
+
+        assertConfirmationAwaitsCommittedRequest(ana, answerId);
+    }
+
+    @Test
+    void doesNotBypassRoutedStreamAtGatewayThatMissesRollback() {
+        requestBypassingAnswer();
+        cluster.dropMetadataListeners();
+        cluster.routeToCandidate(newStream, 0);
+
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        publishOn(newStream);
+        assertThat(answer).isNotDone();
+
+        oldStream.consumeEvents(Integer.MAX_VALUE);
+        simulation.publishCheckpoint();
+        assertThat(answer).isCompleted();
+    }
+
+    private SimulatedClient connectToOldStream() {
+        cluster.routeToCandidate(newStream, 0);
+        SimulatedClient ana = simulation.connectClient("ana");
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getStreamId()).isEqualTo(oldStream.getId());
+        assertThat(ana.client.getWriteCheckpointId()).isPositive();
+        return ana;
+    }
+
+    private long requestBypassingAnswer() {
+        simulation.deliverMessages();
+        simulation.source.writeDocument("jobs", "1", "ana", "closed");
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        publishOn(newStream);
+        long answerId = publishOn(newStream);
+        assertThat(answer).isCompletedWithValue(answerId);
+        return answerId;
+    }
+
+    private void assertConfirmationAwaitsCommittedRequest(SimulatedClient ana, long answerId) {
+        cluster.bumpSentinel();
+        oldStream.consumeEventsBeforeRequests(() -> {
+            simulation.deliverMessages();
+            assertThat(oldStream.getHead().checkpointId()).isGreaterThan(answerId);
+            assertThat(ana.client.getWriteCheckpointId())
+                    .as("writeCheckpointId before the old stream commits a request")
+                    .isLessThan(answerId);
+        });
+
+        publishOn(oldStream);
+        assertThat(ana.client.getWriteCheckpointId()).isGreaterThan(answerId);
     }
 
     private SimulatedClient confirmEditAndDeleteNewStream() {
