@@ -5,25 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.source.CollectionFilter;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one spool has learned of a stream, so the segments of the other reader omit that stream's collection. */
 class SpoolCoverageTest {
     private static final int OWNER = 1;
 
     private final Simulation simulation = new Simulation(1, Defect.NONE);
+    private ModelStream narrowStream;
+    private ModelStream wideStream;
 
     @BeforeEach
     void recordCollectionOnSecondSpoolOnly() {
         simulation.startSpools();
-        simulation.addStream(OWNER, CollectionFilter.of(List.of("orders"), List.of()));
+        narrowStream = simulation.addStream(OWNER, CollectionFilter.of(List.of("orders"), List.of()));
         simulation.awaitConvergence();
         simulation.spools.get(0).ignoresMetadata = true;
         simulation.spools.get(2).ignoresMetadata = true;
-        ModelStream wideStream = simulation.addStream(OWNER);
+        wideStream = simulation.addStream(OWNER);
         simulation.awaitConvergence();
+        // The leader reports its position to the spools periodically.
+        simulation.loop.runFor(Duration.ofSeconds(5));
         wideStream.getLeader().crashLeader();
         for (int count = 0; count < 600; count++) {
             simulation.source.putDocument("parts", count % 100, OWNER, false);
@@ -32,10 +36,31 @@ class SpoolCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Held counters ignore collections; see journal/bug-spool-copies-ignore-collections.md",
-            withExceptions = AssertionError.class)
     void reportsSingleCopyOfCollectionThatOtherSpoolsOmit() {
         assertThat(simulation.spools.get(1).getStatus().soleCounterCount()).isPositive();
+    }
+
+    @Test
+    void handsOverCollectionThatOtherSpoolsOmitted() {
+        // The other spools keep their incomplete segments for this stream.
+        narrowStream.getLeader().crashLeader();
+        ModelSpool wideSpool = simulation.spools.get(1);
+        wideSpool.refusesCopies = true;
+        simulation.loop.runFor(ModelSource.RETENTION.multipliedBy(2));
+        for (ModelSpool spool : simulation.spools) {
+            spool.ignoresMetadata = false;
+            spool.sendMetadata();
+        }
+
+        wideSpool.refusesCopies = false;
+        CompletableFuture<?> handover = wideSpool.handOverEvents();
+        simulation.runUntil(handover::isDone);
+        wideSpool.crashSpool();
+        wideSpool.hasFailed = true;
+        narrowStream.electLeader();
+        wideStream.electLeader();
+        simulation.awaitConvergence();
+
+        assertThat(wideStream.getProgress().resnapshotCount()).isZero();
     }
 }

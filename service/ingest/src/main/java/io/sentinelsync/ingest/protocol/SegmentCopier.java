@@ -14,17 +14,20 @@ import io.sentinelsync.ingest.protocol.SpoolMethods.CounterRange;
 import io.sentinelsync.ingest.protocol.SpoolMethods.Offer;
 import io.sentinelsync.ingest.protocol.SpoolMethods.OfferRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.SegmentSummary;
+import io.sentinelsync.ingest.spool.HeldEvents;
 import io.sentinelsync.ingest.spool.Segment;
 import io.sentinelsync.ingest.spool.Spool;
+import io.sentinelsync.source.CollectionFilter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies from peers the segments that hold counters which the spool lacks, and offers its own in return. So a spool
+ * Copies from peers the segments that hold counters or collections which the spool lacks, and offers its own in return. So a spool
  * without a cursor follows a reader, and a reader fills the gaps of its outages and of damaged files. Thread-safe, but only
  * one round of copying may run at a time.
  */
@@ -64,7 +67,7 @@ final class SegmentCopier {
         List<SpoolPeers.Peer> reachable = peers.listPeers();
         // A spool that does not answer may hold the only copy of a counter.
         hasMoreToCopy = reachable.size() < peers.listOtherSpools().size();
-        return runInTurn(reachable, peer -> copyFromPeer(peer.node())).thenRun(() -> hasCopiedAll = !hasMoreToCopy);
+        return runInTurn(reachable, this::copyFromPeer).thenRun(() -> hasCopiedAll = !hasMoreToCopy);
     }
 
     CompletableFuture<Offer> offerSegments(OfferRequest request) {
@@ -92,15 +95,18 @@ final class SegmentCopier {
     }
 
     /** The counters of which only {@code peer} has a copy come first. */
-    private CompletableFuture<?> copyFromPeer(NodeId peer) {
+    private CompletableFuture<?> copyFromPeer(SpoolPeers.Peer supplier) {
+        NodeId peer = supplier.node();
         RangeSet<Long> missing = findMissingCounters();
-        RangeSet<Long> sole = peers.subtractHeldCounters(missing, peer);
-        return copyCounters(peer, sole)
+        RangeSet<Long> sole = peers.subtractHeldCounters(missing, CollectionFilter.NONE, peer);
+        return copyCounters(peer, sole, this::findMissingCounters)
                 .thenCompose(first -> first.segments().size() == MAX_OFFERED_SEGMENTS || sole.equals(missing)
                         ? completedFuture(first)
-                        : copyCounters(peer, findMissingCounters()))
+                        : copyCounters(peer, findMissingCounters(), this::findMissingCounters))
                 // Later counters come from the first peer that is recording, so the other reader's are not copied too.
                 .thenAccept(offer -> endCounter = Math.min(endCounter, offer.recordingCounter()))
+                .thenCompose(unused ->
+                        copyCounters(peer, findIncompleteCounters(supplier), () -> findIncompleteCounters(supplier)))
                 .exceptionally(failure -> {
                     if (ServiceException.unwrapFailure(failure) instanceof UncheckedIOException diskFailure) {
                         throw diskFailure;
@@ -111,7 +117,8 @@ final class SegmentCopier {
                 });
     }
 
-    private CompletableFuture<Offer> copyCounters(NodeId peer, RangeSet<Long> counters) {
+    private CompletableFuture<Offer> copyCounters(
+            NodeId peer, RangeSet<Long> counters, Supplier<RangeSet<Long>> remainingCounters) {
         if (counters.isEmpty()) {
             return completedFuture(new Offer(List.of(), Long.MAX_VALUE));
         }
@@ -119,14 +126,15 @@ final class SegmentCopier {
         return environment
                 .callNode(peer, SpoolMethods.OFFER_SEGMENTS, request, SpoolMethods.TIMEOUT)
                 .thenComposeAsync(
-                        offer -> copyOffer(peer, offer).thenApply(unused -> offer), environment.getExecutor());
+                        offer -> copyOffer(peer, offer, remainingCounters).thenApply(unused -> offer),
+                        environment.getExecutor());
     }
 
-    private CompletableFuture<?> copyOffer(NodeId peer, Offer offer) {
+    private CompletableFuture<?> copyOffer(NodeId peer, Offer offer, Supplier<RangeSet<Long>> remainingCounters) {
         hasMoreToCopy |= offer.segments().size() == MAX_OFFERED_SEGMENTS;
         return runInTurn(
                 offer.segments(),
-                summary -> findMissingCounters().intersects(summary.counters().toRange())
+                summary -> remainingCounters.get().intersects(summary.counters().toRange())
                         ? copySegment(peer, summary)
                         : completedFuture(null));
     }
@@ -151,6 +159,14 @@ final class SegmentCopier {
         return spool.getHeldCounters()
                 .complement()
                 .subRangeSet(Range.closedOpen(firstCounter, Math.max(firstCounter, endCounter)));
+    }
+
+    /** A reader that has not learned of a stream omits its collections. */
+    private RangeSet<Long> findIncompleteCounters(SpoolPeers.Peer peer) {
+        HeldEvents peerEvents = peer.state().heldEvents();
+        return peerEvents == null
+                ? TreeRangeSet.create()
+                : spool.getHeldEvents().findIncompleteCounters(peerEvents).subRangeSet(Range.atLeast(firstCounter));
     }
 
     private static <T> CompletableFuture<?> runInTurn(List<T> items, Function<T, CompletableFuture<?>> step) {

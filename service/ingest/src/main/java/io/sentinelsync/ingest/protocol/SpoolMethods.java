@@ -1,5 +1,6 @@
 package io.sentinelsync.ingest.protocol;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.sentinelsync.core.BinaryReader;
@@ -9,11 +10,13 @@ import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.spool.EventCodec;
+import io.sentinelsync.ingest.spool.HeldEvents;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.CollectionFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -156,10 +159,21 @@ public final class SpoolMethods {
      * @param isLive whether it has a reader that gets events from the source, however slowly
      * @param resumePoint where its cursor is
      * @param hasCopiedAll whether it holds every needed event that it has been offered
-     * @param heldCounters release 0.2.0 neither writes nor reads this last field, and is assumed to hold everything
+     * @param heldCounters release 0.2.0 neither writes nor reads this field, and is assumed to hold everything
+     * @param heldEvents null for a peer that neither writes nor reads this last field, which is assumed to hold all collections
      */
     record PeerState(
-            boolean isLive, @Nullable ResumePoint resumePoint, boolean hasCopiedAll, List<CounterRange> heldCounters) {
+            boolean isLive,
+            @Nullable ResumePoint resumePoint,
+            boolean hasCopiedAll,
+            List<CounterRange> heldCounters,
+            @Nullable HeldEvents heldEvents) {
+        Iterable<Range<Long>> selectCounters(CollectionFilter collections) {
+            return heldEvents == null
+                    ? Lists.transform(heldCounters, CounterRange::toRange)
+                    : heldEvents.selectCounters(collections).asRanges();
+        }
+
         long getCounter() {
             return resumePoint == null ? 0 : resumePoint.sentinel().counter();
         }
@@ -168,6 +182,9 @@ public final class SpoolMethods {
             writer.writeBoolean(isLive).writeNullable(resumePoint, ResumePoint::writeTo);
             writer.writeBoolean(hasCopiedAll).writeVarLong(heldCounters.size());
             heldCounters.forEach(range -> writer.writeVarLong(range.first()).writeVarLong(range.end()));
+            if (heldEvents != null) {
+                heldEvents.writeTo(writer);
+            }
         }
 
         static PeerState readFrom(BinaryReader reader) {
@@ -177,7 +194,8 @@ public final class SpoolMethods {
                     reader.readBoolean(),
                     reader.hasRemaining()
                             ? reader.readList(unused -> new CounterRange(reader.readVarLong(), reader.readVarLong()))
-                            : List.of(new CounterRange(0, Long.MAX_VALUE)));
+                            : List.of(new CounterRange(0, Long.MAX_VALUE)),
+                    reader.hasRemaining() ? HeldEvents.readFrom(reader) : null);
         }
     }
 

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.Futures;
@@ -18,6 +19,7 @@ import io.sentinelsync.ingest.protocol.SpoolMethods.CounterRange;
 import io.sentinelsync.ingest.protocol.SpoolMethods.PeerState;
 import io.sentinelsync.ingest.protocol.SpoolMethods.SilenceReport;
 import io.sentinelsync.ingest.protocol.SpoolMethods.StreamPosition;
+import io.sentinelsync.ingest.spool.HeldEvents;
 import io.sentinelsync.ingest.spool.Spool;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.sentinel.ParsedSentinel;
@@ -80,7 +82,7 @@ public final class SpoolNode implements AutoCloseable {
     private volatile Map<StreamId, StreamFilter> streamFilters;
     private volatile @Nullable String diskProblem;
     private volatile SpoolStatus status;
-    private volatile List<CounterRange> heldCounters;
+    private volatile HeldEvents heldEvents;
     private volatile long sourceCounter;
     private volatile double bytesPerSecond;
     private volatile boolean isClosed;
@@ -115,7 +117,7 @@ public final class SpoolNode implements AutoCloseable {
                 spool, environment, streamId -> this.streamFilters.get(streamId), settings.fetchInterval());
         copier = new SegmentCopier(spool, peers, environment);
         reader = new SourceReader(spool, source, environment, settings, random, server::answerRequests);
-        heldCounters = CounterRange.listRanges(spool.getHeldCounters());
+        heldEvents = spool.getHeldEvents();
         recentCounters.add(0L);
         lastSyncNanos = environment.getNanos();
         status = buildStatus(maxBytes.getAsLong());
@@ -193,9 +195,14 @@ public final class SpoolNode implements AutoCloseable {
     }
 
     private PeerState getState() {
+        HeldEvents held = heldEvents;
         // A reader that cannot write has nothing for its peers to copy, so another one must read as well.
         return new PeerState(
-                reader.isLive() && diskProblem == null, reader.getResumePoint(), copier.hasCopiedAll(), heldCounters);
+                reader.isLive() && diskProblem == null,
+                reader.getResumePoint(),
+                copier.hasCopiedAll(),
+                CounterRange.listRanges(held.selectCounters(CollectionFilter.NONE)),
+                held);
     }
 
     /** Returns whether this node has a live reader that will deliver the events after the stream's position. */
@@ -213,8 +220,8 @@ public final class SpoolNode implements AutoCloseable {
         if (isClosed) {
             return;
         }
-        RangeSet<Long> held = spool.getHeldCounters();
-        heldCounters = CounterRange.listRanges(held);
+        heldEvents = spool.getHeldEvents();
+        RangeSet<Long> held = heldEvents.selectCounters(CollectionFilter.NONE);
         peers.sendHeartbeats();
         long counter = reader.getCounter();
         peers.recordHead(Math.max(sourceCounter, counter));
@@ -262,9 +269,15 @@ public final class SpoolNode implements AutoCloseable {
     }
 
     private long countSoleCounters(long endCounter) {
-        RangeSet<Long> needed = spool.getHeldCounters()
-                .subRangeSet(Range.closedOpen(Math.min(getNeededCounter(), endCounter), endCounter));
-        return peers.subtractHeldCounters(needed, nodeId).asRanges().stream()
+        HeldEvents held = spool.getHeldEvents();
+        RangeSet<Long> sole = TreeRangeSet.create();
+        for (StreamFilter filter : streamFilters.values()) {
+            long firstCounter = Math.min(streamCounters.getOrDefault(filter.streamId(), 0L), endCounter);
+            RangeSet<Long> needed =
+                    held.selectCounters(filter.collections()).subRangeSet(Range.closedOpen(firstCounter, endCounter));
+            sole.addAll(peers.subtractHeldCounters(needed, filter.collections(), nodeId));
+        }
+        return sole.asRanges().stream()
                 .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
                 .sum();
     }

@@ -11,6 +11,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.SpoolMethods.PeerState;
 import io.sentinelsync.rpc.RpcError;
+import io.sentinelsync.source.CollectionFilter;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +43,7 @@ final class SpoolPeers {
     SpoolPeers(NodeId nodeId, IngestEnvironment environment) {
         this.nodeId = nodeId;
         this.environment = environment;
-        listOtherSpools().forEach(node -> recordState(node, new PeerState(true, null, false, List.of())));
+        listOtherSpools().forEach(node -> recordState(node, new PeerState(true, null, false, List.of(), null)));
     }
 
     void sendHeartbeats() {
@@ -77,13 +78,12 @@ final class SpoolPeers {
                 .count();
     }
 
-    /** Returns those of {@code counters} that no peer other than {@code excluded} is known to hold. */
-    RangeSet<Long> subtractHeldCounters(RangeSet<Long> counters, NodeId excluded) {
+    /** Returns those of {@code counters} that no peer other than {@code excluded} is known to hold for {@code collections}. */
+    RangeSet<Long> subtractHeldCounters(RangeSet<Long> counters, CollectionFilter collections, NodeId excluded) {
         RangeSet<Long> remainder = TreeRangeSet.create(counters);
         listPeers().stream()
                 .filter(peer -> !peer.node().equals(excluded))
-                .flatMap(peer -> peer.state().heldCounters().stream())
-                .forEach(held -> remainder.remove(held.toRange()));
+                .forEach(peer -> remainder.removeAll(peer.state().selectCounters(collections)));
         return remainder;
     }
 

@@ -7,6 +7,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.CollectionFilter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -98,6 +99,16 @@ public final class Spool {
                 .forEach(
                         segment -> counters.add(Range.closedOpen(segment.getFirstCounter(), segment.getLastCounter())));
         return counters;
+    }
+
+    /** Like {@link #getHeldCounters}, for each set of collections that a segment's cursor has selected. */
+    public HeldEvents getHeldEvents() {
+        Map<CollectionFilter, RangeSet<Long>> counters = new HashMap<>();
+        for (Segment segment : segments.values()) {
+            counters.computeIfAbsent(segment.getHeader().coverage(), unused -> TreeRangeSet.create())
+                    .add(Range.closedOpen(segment.getFirstCounter(), segment.getLastCounter()));
+        }
+        return new HeldEvents(counters);
     }
 
     /** Returns the end of the first range of held counters that leads beyond {@code counter}, or 0 if there is none. */
