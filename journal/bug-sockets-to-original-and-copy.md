@@ -9,4 +9,13 @@
 - **Tests.** `ChangedRouteIT`. It also fails if a later driver encodes a command before it checks out the socket.
 - **Cost.** One round trip for each new socket to MongoDB. After a change of the route, commands can fail for 3 s. A host that balances sockets over several
   members of a replica set is unusable.
-- **What remains.** The process of a DocumentDB router does not identify a database, so its sockets are not checked.
+
+**On DocumentDB this bug is open.** A router's `hello` does not identify a database, so its sockets are not checked. `ChangedRouterRouteTest` is expected to fail.
+These designs were rejected by counterexample; none was built.
+
+| Check of each new socket | Why it was rejected |
+|---|---|
+| Raise the generation | The verification's marker can use another socket of the pool |
+| Write a marker through it, which an accepted socket must find | A write that times out closes its socket. While writes take over 1 s, no bump would be sent, although such bumps now confirm edits |
+| Find a new marker through it | Cursors and scans would need a write majority, and peers, after each timeout |
+| Read a sentinel that is not below the last known one | An exact copy and a mirror pass |

@@ -13,8 +13,6 @@ A timeout alone never discards a token.
 
 **Test.** `IngestLivenessTest.dropsSilentTokensOnlyForLaterEpoch`. The tester's reproductions for a moved and a rebuilt source passed.
 
-**What remains.** A source that is rebuilt at the same address with an exact copy of the sentinel starts no epoch, so its streams stay stalled until an
-operator runs `cluster take-over`. Its cursor is as silent as one that skips a long backlog, which must not cause a re-snapshot.
-`IngestLivenessTest.resnapshotsAfterRebuildThatKeepsSentinel` is expected to fail.
+A source that is [rebuilt with an exact copy of the sentinel](bug-rebuild-keeps-sentinel.md) needed another fix.
 
 **Cost.** The re-snapshot starts up to `stall_timeout` after the move.

@@ -2,6 +2,7 @@ package io.sentinelsync.source;
 
 import io.sentinelsync.core.Bytes;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
@@ -67,6 +68,12 @@ public interface SentinelStore {
     boolean hasMarker(String markerId, long nonce);
 
     void deleteMarker(String markerId);
+
+    /**
+     * Returns the UUID of the sentinel's collection, or nothing unless the sentinel has {@code epoch}. The text is empty for
+     * MongoDB, which refuses another database's resume tokens by itself.
+     */
+    Optional<String> readCollectionUuid(long epoch);
 
     /** Returns, without blocking, a number that rises whenever writes may have begun to reach another server. No other process has the same. */
     long getConnectionGeneration();

@@ -138,7 +138,7 @@ class IngestLivenessTest extends ScenarioTestBase {
 
     @Test
     @ExpectedToFail(
-            value = "A cursor at a future token is as silent as a slow one; see journal/bug-token-of-earlier-epoch.md",
+            value = "A cursor at a future token is as silent as a slow one; see journal/bug-rebuild-keeps-sentinel.md",
             withExceptions = AssertionError.class)
     void resnapshotsAfterRebuildThatKeepsSentinel() {
         source.moveToShorterLog();

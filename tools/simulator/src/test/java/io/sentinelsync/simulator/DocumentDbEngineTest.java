@@ -16,6 +16,7 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
 import io.sentinelsync.source.mongo.MongoSource;
@@ -87,6 +88,22 @@ class DocumentDbEngineTest {
         }
         assertThat(source.listCollections(filter).collections()).isEqualTo(before);
         assertThat(source.findMissingKeys("report", keys)).containsExactly(keys.get(0), keys.get(2));
+    }
+
+    @Test
+    void readsAnotherUuidAfterSentinelCollectionIsRecreated() {
+        BsonDocument sentinel = BsonDocument.parse("{_id: 'sentinel', epoch: NumberLong(3), counter: NumberLong(1)}");
+        var collection = simulator.getCollection(SentinelStore.COLLECTION);
+        List<String> uuids = new ArrayList<>();
+        collection.drop();
+        for (int count = 0; count < 2; count++) {
+            collection.insertOne(sentinel);
+            assertThat(source.readCollectionUuid(2)).isEmpty();
+            uuids.add(source.readCollectionUuid(3).orElseThrow());
+            collection.drop();
+        }
+
+        assertThat(uuids).doesNotContain("").doesNotHaveDuplicates();
     }
 
     @Test

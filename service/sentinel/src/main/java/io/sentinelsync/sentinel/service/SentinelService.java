@@ -129,7 +129,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                                 : verifier.voteOnMarker(marker, this::checkMarkerAllowed),
                         viewPool));
         subscription = metadata.subscribe(this::updateCandidates);
-        probe = new SourceProbe(metadata, events, guard, database, this);
+        probe = new SourceProbe(metadata, events, guard, database, this, new RebuildDetector(store, metadata, this));
         heartbeatTask =
                 PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendHeartbeats, settings.heartbeatInterval());
     }

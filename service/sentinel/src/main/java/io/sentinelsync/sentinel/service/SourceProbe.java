@@ -43,6 +43,7 @@ final class SourceProbe implements AutoCloseable {
     private final OwnershipGuard guard;
     private final DatabaseGuard database;
     private final SentinelClient sentinel;
+    private final RebuildDetector rebuilds;
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
             1, DaemonThreads.createFactory("sentinel-probe"), new ThreadPoolExecutor.DiscardPolicy());
     private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
@@ -56,7 +57,13 @@ final class SourceProbe implements AutoCloseable {
     private boolean isMismatchReported;
 
     SourceProbe(
-            Metadata metadata, EventLog events, OwnershipGuard guard, DatabaseGuard database, SentinelClient sentinel) {
+            Metadata metadata,
+            EventLog events,
+            OwnershipGuard guard,
+            DatabaseGuard database,
+            SentinelClient sentinel,
+            RebuildDetector rebuilds) {
+        this.rebuilds = rebuilds;
         this.metadata = metadata;
         this.events = events;
         this.guard = guard;
@@ -125,6 +132,7 @@ final class SourceProbe implements AutoCloseable {
         }
         try {
             database.refreshVerification();
+            rebuilds.checkCollection();
         } catch (RuntimeException e) {
             LOG.debug("Cannot verify the connection to the source; the next probe retries.", e);
         }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -22,6 +23,7 @@ final class FakeSentinelStore implements SentinelStore {
     static final class Database {
         private final List<SentinelDocument> events = new ArrayList<>();
         final Map<String, Long> markers = new ConcurrentHashMap<>();
+        volatile String collectionUuid = "original";
         private Bytes sentinel;
 
         synchronized Bytes getSentinel() {
@@ -140,6 +142,12 @@ final class FakeSentinelStore implements SentinelStore {
     @Override
     public void deleteMarker(String markerId) {
         database.markers.remove(markerId);
+    }
+
+    @Override
+    public Optional<String> readCollectionUuid(long epoch) {
+        return Optional.of(database.collectionUuid)
+                .filter(uuid -> SentinelDocument.parse(readSentinel()).epoch() == epoch);
     }
 
     @Override

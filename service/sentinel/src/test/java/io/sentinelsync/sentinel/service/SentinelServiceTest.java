@@ -282,6 +282,28 @@ class SentinelServiceTest {
     }
 
     @Test
+    void startsEpochAfterRebuildWithExactCopyOfSentinel() {
+        confirmRequest(1);
+        long epoch = database.getLastEvent().epoch();
+        await().atMost(TIMEOUT)
+                .until(() -> metadata.getView()
+                        .get(RebuildDetector.CollectionRecord.KEY)
+                        .isPresent());
+
+        database.collectionUuid = "rebuilt";
+        nodes.forEach(node -> node.store.connectionGeneration = 1);
+
+        await().atMost(TIMEOUT)
+                .until(() -> SentinelEpoch.readFrom(metadata.getView()).epoch() > epoch);
+        confirmRequest(2);
+        var expectedRecord =
+                new RebuildDetector.CollectionRecord(database.getLastEvent().epoch(), "rebuilt");
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(metadata.getView().get(RebuildDetector.CollectionRecord.KEY))
+                        .contains(expectedRecord));
+    }
+
+    @Test
     void keepsRefusalWhenContradictingNodesFail() {
         confirmRequest(1);
         reconnectToCopy(List.of(requester));

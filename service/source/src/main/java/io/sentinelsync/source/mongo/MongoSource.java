@@ -353,6 +353,11 @@ public final class MongoSource implements Source {
     }
 
     @Override
+    public Optional<String> readCollectionUuid(long epoch) {
+        return sentinel.readCollectionUuid(epoch);
+    }
+
+    @Override
     public Duration getClockOffset() {
         return clients.getHealth().getClockOffset();
     }

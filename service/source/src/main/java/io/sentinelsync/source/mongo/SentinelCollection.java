@@ -8,6 +8,7 @@ import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -139,6 +140,22 @@ final class SentinelCollection {
     void deleteMarker(String markerId) {
         try (PinnedSession session = openSession()) {
             deleteMarker(session, markerId);
+        }
+    }
+
+    Optional<String> readCollectionUuid(long epoch) {
+        try (PinnedSession session = openSession()) {
+            SourceDialect dialect = clients.getDialect(session);
+            if (dialect != SourceDialect.DOCUMENTDB) {
+                return Optional.of("");
+            }
+            // A stale server can list the collection of an earlier epoch.
+            BsonDocument query = createIdQuery().append(SentinelStore.EPOCH_FIELD, new BsonInt64(epoch));
+            return findDocument(session, query) == null
+                    ? Optional.empty()
+                    : new Catalog(session, dialect)
+                            .findEntry(SentinelStore.COLLECTION)
+                            .map(Catalog.Entry::identity);
         }
     }
 
