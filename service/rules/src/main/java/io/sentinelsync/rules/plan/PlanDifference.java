@@ -7,6 +7,7 @@ import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.rules.plan.Plan.BucketSource;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +21,10 @@ public record PlanDifference(Plan before, Plan after) {
     /** {@code order} is empty if it does not affect the rows. */
     private record Queries(Set<RowQuery> queries, List<RowQuery> order) {}
 
-    /** Returns false only if every document of {@code collection} has the same rows in the same buckets in both plans. */
+    /** The bucket prefixes of consecutive queries of one table that have the same {@code projection}. */
+    private record RowVersion(Projection projection, Set<String> prefixes) {}
+
+    /** Returns false only if every document of {@code collection} has the same rows in the same buckets in both plans, and a client shows the same version of each. */
     public boolean affectsCollection(String collection) {
         return !listAffectedTables(collection).isEmpty();
     }
@@ -29,9 +33,12 @@ public record PlanDifference(Plan before, Plan after) {
     public Set<OutputTable> listAffectedTables(String collection) {
         Map<Target, Queries> previous = groupQueries(before, collection);
         Map<Target, Queries> next = groupQueries(after, collection);
+        Map<OutputTable, List<RowVersion>> previousPrecedence = computePrecedence(before, collection);
+        Map<OutputTable, List<RowVersion>> nextPrecedence = computePrecedence(after, collection);
         return Sets.union(previous.keySet(), next.keySet()).stream()
                 .filter(target -> !before.transcoder().equals(after.transcoder())
-                        || !Objects.equals(previous.get(target), next.get(target)))
+                        || !Objects.equals(previous.get(target), next.get(target))
+                        || !Objects.equals(previousPrecedence.get(target.table()), nextPrecedence.get(target.table())))
                 .map(Target::table)
                 .collect(Collectors.toSet());
     }
@@ -49,6 +56,24 @@ public record PlanDifference(Plan before, Plan after) {
 
     private static List<Object> getIdentity(BucketSource source) {
         return List.of(source.prefix(), source.query());
+    }
+
+    /** Returns each table's versions in the order of their operations. A client shows the last one that it receives. */
+    private static Map<OutputTable, List<RowVersion>> computePrecedence(Plan plan, String collection) {
+        Map<OutputTable, List<RowVersion>> versionsByTable = new HashMap<>();
+        for (BucketSource source : plan.sources()) {
+            Projection projection = source.query().projection();
+            if (projection != null && source.query().collections().matchesCollection(collection)) {
+                List<RowVersion> versions = versionsByTable.computeIfAbsent(
+                        source.query().getTable(collection), table -> new ArrayList<>());
+                if (versions.isEmpty()
+                        || !versions.get(versions.size() - 1).projection().equals(projection)) {
+                    versions.add(new RowVersion(projection, new HashSet<>()));
+                }
+                versions.get(versions.size() - 1).prefixes().add(source.prefix());
+            }
+        }
+        return versionsByTable;
     }
 
     /**

@@ -67,10 +67,11 @@ class PlanDifferenceTest {
     @Test
     void scansNothingForAnyOrderOfStreamsAndQueries() {
         String shared = ORDERS.replace("auth.user_id()", "auth.parameter('team')");
-        Plan plan = compile(formatStream("a", ORDERS, PARTS, SITES, CREW_PARTS)
+        String crewParts = CREW_PARTS.replace("id FROM parts", "id, name FROM parts");
+        Plan plan = compile(formatStream("a", ORDERS, PARTS, SITES, crewParts)
                 + formatStream("b", shared)
                 + formatStream("c", ORDERS));
-        for (List<String> queries : Collections2.permutations(List.of(ORDERS, PARTS, SITES, CREW_PARTS))) {
+        for (List<String> queries : Collections2.permutations(List.of(ORDERS, PARTS, SITES, crewParts))) {
             for (List<String> streams : Collections2.permutations(List.of(
                     formatStream("a", queries.toArray(String[]::new)),
                     formatStream("b", shared),
@@ -89,6 +90,14 @@ class PlanDifferenceTest {
 
         assertThat(listScope(first, change(first, formatStream("work", otherColumns, ORDERS))))
                 .containsExactly("orders");
+    }
+
+    @Test
+    void scansCollectionIfOrderDecidesWhichBucketHasTheLatestVersion() {
+        Plan first = compile(formatStream("own", ORDERS, PARTS) + formatStream("crew", CREW_PARTS));
+        Plan reordered = change(first, formatStream("crew", CREW_PARTS) + formatStream("own", ORDERS, PARTS));
+
+        assertThat(listScope(first, reordered)).containsExactly("parts");
     }
 
     @Test
