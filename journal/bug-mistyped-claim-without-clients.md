@@ -7,4 +7,7 @@
   Holding every deployment with an empty sample would also hold those of a cluster that never had clients.
 - **Tests.** `MistypedCommandIT.holdsRulesWithMisspelledClaimAfterLastClientHasDisconnected` and `AdmissionTest.samplesDisconnectedUserOnceAsRecentUser` failed without the fix.
 - **Cost.** Requests of up to 1 MiB for each rule set on a gateway. A needless hold if the rules use a claim that was added to the tokens after the last connect.
-- **What remains.** Claims are not written to disk, so the sample is empty after a restart of all gateways. `UserLossesTest.reportsMistypedClaimIfNoGatewayKnowsAUser` is expected to fail.
+- **Second fix.** Claims are not written to disk, so the sample is empty after a restart of all gateways. `UserLosses` then compares the rules alone, and holds a
+  deployment in which an existing table depends on a claim or parameter that the current rules do not read. `UserLossesTest.reportsMistypedClaimIfNoGatewayKnowsAUser`
+  and `reports*WithoutUsers` failed without it. A correct new claim needs `confirm` in that state, also in a cluster that never had clients.
+- **Limits.** Without users, a renamed sync stream passes, and so does a wrong claim that another rule already reads.

@@ -16,7 +16,10 @@ import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.ResolvedBucket;
 import io.sentinelsync.rules.RulesError;
 import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.plan.CollectionPattern;
+import io.sentinelsync.rules.plan.Expr;
 import io.sentinelsync.rules.plan.Plan;
+import io.sentinelsync.rules.plan.Resolver;
 import io.sentinelsync.rules.plan.RowQuery;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.ArrayList;
@@ -27,6 +30,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +126,10 @@ final class UserLosses {
      * part under {@code serving} counts as lost if the user has no row of it under {@code candidate} and its queries have changed.
      */
     static List<String> describeLosses(List<RequestContext> users, Version serving, Version candidate) {
+        if (users.isEmpty()) {
+            return describeUncheckedParameters(
+                    serving.rules(), candidate.rules().getPlan());
+        }
         Multiset<UserGroup> members = HashMultiset.create();
         Multiset<UserGroup> losers = HashMultiset.create();
         List<String> failures = new ArrayList<>();
@@ -169,6 +179,51 @@ final class UserLosses {
                     .formatted(userCount, failures.size(), failures.get(0)));
         }
         return reasons;
+    }
+
+    /**
+     * Returns a sentence if {@code candidate} grants a table of {@code serving} through a claim or parameter that {@code
+     * serving} does not read. Only a user's request can show that its name is correct.
+     */
+    private static List<String> describeUncheckedParameters(CompiledRules serving, Plan candidate) {
+        Set<String> prefixes = new HashSet<>();
+        for (Plan.BucketSource source : candidate.sources()) {
+            CollectionPattern tables = source.query().getTablePattern();
+            if (tables.isPrefix() || serving.namesTable(new OutputTable(tables.name(), false))) {
+                prefixes.add(source.prefix());
+            }
+        }
+        Set<String> parameters = listParameters(candidate, prefixes::contains);
+        parameters.removeAll(listParameters(serving.getPlan(), prefix -> true));
+        // Every accepted token has this claim.
+        parameters.remove(new Expr.Parameter(Expr.ParameterKind.AUTH, List.of("sub")).toString());
+        return parameters.isEmpty()
+                ? List.of()
+                : List.of(
+                        "Existing tables would depend on %s, which the current rules do not read. No client has connected since the gateways started, so a misspelled name cannot be detected."
+                                .formatted(String.join(", ", parameters)));
+    }
+
+    /** Returns the claims and parameters that the grants of the buckets with {@code isSelectedPrefix} read. */
+    private static Set<String> listParameters(Plan plan, Predicate<String> isSelectedPrefix) {
+        return plan.definitions().stream()
+                .flatMap(definition -> definition.grants().stream())
+                .filter(grant -> isSelectedPrefix.test(grant.prefix()))
+                .flatMap(grant -> grant.resolver().steps().stream())
+                .flatMap(step -> step instanceof Resolver.RequestStep request
+                        ? request.selection().streamNodes()
+                        : Stream.empty())
+                .filter(UserLosses::isParameterAccess)
+                .map(Expr::toString)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Edition 1 reads a parameter with an operator on the whole request object, whose path is empty. */
+    private static boolean isParameterAccess(Expr node) {
+        return node instanceof Expr.Call call
+                ? call.arguments().get(0) instanceof Expr.Parameter object
+                        && object.path().isEmpty()
+                : node instanceof Expr.Parameter parameter && !parameter.path().isEmpty();
     }
 
     /** Returns whether {@code candidate} keeps every query and lookup through which {@code serving} can grant rows of {@code table}. */

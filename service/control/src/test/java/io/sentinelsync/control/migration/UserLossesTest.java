@@ -24,7 +24,6 @@ import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UserLossesTest {
     private static final int USER_COUNT = 20;
@@ -178,13 +177,51 @@ class UserLossesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Gateways forget their users at a restart; see journal/bug-mistyped-claim-without-clients.md",
-            withExceptions = AssertionError.class)
     void reportsMistypedClaimIfNoGatewayKnowsAUser() {
         assertThat(UserLosses.describeLosses(
                         List.of(), createVersion(RULES), createVersion(RULES.replace("'employee'", "'emplyee'"))))
                 .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            auth.user_id()                 | auth.parameter('id')                                   | 1
+            subscription.parameter('crew') | subscription.parameter('crw')                          | 1
+            connection.parameter('crew')   | connection.parameter('crw')                            | 1
+            FROM catalog                   | FROM catalog WHERE crew = auth.parameter('crw')        | 1
+            FROM catalog                   | FROM catalog WHERE owner = auth.parameter('employee')  | 0
+            FROM catalog                   | FROM products WHERE crew = auth.parameter('crew')      | 0
+            auth.parameter('employee')     | auth.user_id()                                         | 0
+            own:                           | renamed:                                               | 0
+            """)
+    void reportsOnlyNewParameterOfExistingTableWithoutUsers(String original, String replacement, int reasonCount) {
+        assertThat(UserLosses.describeLosses(
+                        List.of(), createVersion(RULES), createVersion(RULES.replace(original, replacement))))
+                .hasSize(reasonCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {
+                "request.user_id(), 0",
+                "token_parameters.user_id, 0",
+                "token_parameters.emplyee, 1",
+                "request.jwt() ->> 'emplyee', 1"
+            })
+    void reportsNewClaimOfBucketDefinitionWithoutUsers(String parameter, int reasonCount) {
+        String rules = """
+                bucket_definitions:
+                  own:
+                    parameters: SELECT %s AS owner
+                    data: [SELECT _id AS id FROM jobs WHERE owner = bucket.owner]
+                """;
+
+        assertThat(UserLosses.describeLosses(
+                        List.of(),
+                        createVersion(rules.formatted("request.jwt() ->> 'employee'")),
+                        createVersion(rules.formatted(parameter))))
+                .hasSize(reasonCount);
     }
 
     private static List<String> describeLosses(String candidateRules) {
