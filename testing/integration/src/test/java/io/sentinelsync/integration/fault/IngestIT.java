@@ -86,8 +86,9 @@ class IngestIT extends FaultClusterFixture {
         cluster.getAdmin().waitForStatus(TIMEOUT, status -> status.toString().contains("NO_QUORUM"));
         CompletableFuture<JsonNode> export = CompletableFuture.supplyAsync(cluster.getAdmin()::exportMetadata);
         // The short retention truncates the log at once, so it must wait for the reader, which bumps once it is open.
-        long writeCount = simulator.getCounters().serviceWriteCount();
-        await().atMost(TIMEOUT).until(() -> simulator.getCounters().serviceWriteCount() > writeCount);
+        var sentinelQuery = database.getCollection("_sentinel_sync").find(Filters.eq("sentinel"));
+        var initialSentinel = sentinelQuery.first();
+        await().atMost(TIMEOUT).until(() -> !initialSentinel.equals(sentinelQuery.first()));
         writeBeyondRetention();
         assertThat(export.join().required("records").has(AdminMessages.EXPORTED_WITHOUT_QUORUM))
                 .isTrue();
