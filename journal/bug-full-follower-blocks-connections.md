@@ -16,7 +16,8 @@ if none of its unapplied records has data: an elected member holds every committ
 `successorThatHasAppliedEveryEntryConfirmsLeadership` fails without this. On three processes, clients connected within 0.5 s after the leader of a stream in `DISK_FULL` had been dead for 5 s.
 
 **Still open.** A new leader with unapplied data cannot tell whether its predecessor committed it. A head without it could precede an answered checkpoint,
-and a head with it could be lost. That happens if it has restarted, or if the predecessor failed just after an entry. Only a follower with room for all
+and a head with it could be lost. That happens if it has restarted, or if the predecessor failed just after an entry. An independent model tester also saw it in five of six failovers after the disks had
+filled under writes, probably because a follower that refuses entries learns no further commit index. A stream in that state is not sealed either, so `finish` and `abort` free nothing. Only a follower with room for all
 that it lacks could settle it. `FullFollowerTest.leaderThatIsElectedWithOnlyFullFollowerBecomesReady` is expected to fail.
 
 **Cost.** None.

@@ -7,6 +7,6 @@
 - **Fix.** A leader that started on an unverified log moves above the clock as soon as the level allows it.
 - **Test.** `RecoveryFenceTest.movesAboveClockOnceRestoredMetadataReachesLevelFive` failed without the fix.
 - **Cost.** Checkpoints pause for one metadata update.
-- **What remains.** Until the last node returns, checkpoints are low, and they stay low if the leader changes before that. The absent node can still
+- **What remains.** The tester's script still fails. Until the last node returns, checkpoints are low, and they stay low if the leader changes before that. The absent node can still
   run 0.4.0, which has no clock fence, and a wait for it would stop every simultaneous upgrade in which a node fails. The runbook asks for
   `cluster take-over` after such a restore. `RecoveryFenceTest.publishesOnlyAboveClockAtLevelFour` is expected to fail.
