@@ -1,9 +1,11 @@
 package io.sentinelsync.replicator.service;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.sentinel.LostCounters;
@@ -12,6 +14,7 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,7 @@ final class RecoveryFence {
     private @Nullable CompletableFuture<Long> attempt;
 
     private @Nullable CompletableFuture<Long> clockAttempt;
+    private boolean isClockFenceDeferred;
 
     RecoveryFence(Metadata metadata, SentinelClient sentinel, ReplicatedLog log, StreamId streamId) {
         this.metadata = metadata;
@@ -49,6 +53,10 @@ final class RecoveryFence {
      *     restore of the source from that check
      */
     OptionalLong findLowerBoundId(boolean hasObservedBarrier) {
+        if (startedUnverified && hasObservedBarrier && !needsClockFence() && !isClockFenceDeferred) {
+            isClockFenceDeferred = true;
+            deferClockFence(metadata, sentinel);
+        }
         OptionalLong fenceId = findFenceId();
         if (!needsClockFence() || fenceId.isEmpty()) {
             return fenceId;
@@ -71,6 +79,20 @@ final class RecoveryFence {
         boolean hasSourceEvidence = hasObservedBarrier
                 && (!needsClockFence() || getResult(clockAttempt).isPresent());
         return !LostCounters.mayExceed(metadata.getView(), checkpointId) && (isSuspended || hasSourceEvidence);
+    }
+
+    /** Outlives the leader's term, because the node whose return raises the level can also take over the stream. */
+    private static void deferClockFence(Metadata metadata, SentinelClient sentinel) {
+        var fenced = new CompletableFuture<Long>();
+        var attempt = new AtomicReference<CompletableFuture<?>>(completedFuture(0L));
+        Metadata.Subscription subscription = metadata.subscribe(metadataView -> {
+            if (metadataView.isEnabled(FeatureLevel.LEVEL_5)
+                    && requireNonNull(attempt.get()).isDone()
+                    && !fenced.isDone()) {
+                attempt.set(sentinel.fenceAtClock().thenAccept(fenced::complete));
+            }
+        });
+        Futures.ignoreResult(fenced.thenRun(subscription::close));
     }
 
     /** Restored metadata can reach the level only after this leader has started. */

@@ -20,12 +20,16 @@ class RecoveryFenceTest {
     private static final long HEAD_ID = CheckpointIds.fromCounter(50);
 
     private final FakeMetadata metadata = new FakeMetadata();
+    private int clockFenceCount;
     private final RecoveryFence fence = createFence(metadata);
 
-    private static RecoveryFence createFence(FakeMetadata metadata) {
+    private RecoveryFence createFence(FakeMetadata metadata) {
         return new RecoveryFence(
                 metadata,
-                Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> completedFuture(CLOCK_ID)),
+                Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> {
+                    clockFenceCount++;
+                    return completedFuture(CLOCK_ID);
+                }),
                 Reflection.newProxy(
                         ReplicatedLog.class,
                         (proxy, method, arguments) ->
@@ -53,6 +57,18 @@ class RecoveryFenceTest {
                         .findLowerBoundId(true)
                         .orElse(CLOCK_ID))
                 .isEqualTo(CLOCK_ID);
+    }
+
+    @Test
+    void movesCounterAtLevelFiveAfterLeadershipHasEnded() {
+        var restored = new FakeMetadata(FeatureLevel.LEVEL_4);
+        createFence(restored).findLowerBoundId(true);
+        assertThat(clockFenceCount).isZero();
+
+        restored.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_5));
+        restored.update((metadataView, changes) -> {});
+
+        assertThat(clockFenceCount).isOne();
     }
 
     @Test
