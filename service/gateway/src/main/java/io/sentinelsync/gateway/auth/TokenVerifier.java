@@ -9,6 +9,7 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewaySettings;
@@ -158,7 +159,12 @@ public final class TokenVerifier {
         CompletableFuture<AuthenticatedUser> result =
                 CompletableFuture.completedFuture(token).thenApplyAsync(this::verifyToken, executor);
         if (caches.isEmpty() || hasKeyId(keys)) {
-            return result;
+            // The key can have been replaced under the same ID. The fetch serves the client's retry.
+            return result.whenComplete((user, failure) -> {
+                if (failure != null && ServiceException.hasCode(failure, GatewayError.TOKEN_SIGNATURE_INVALID)) {
+                    caches.forEach(cache -> Futures.logFailure(cache.refreshKeys()));
+                }
+            });
         }
         // A key without an ID matches every token, so a rotation shows only as a failed signature.
         return result.exceptionallyCompose(

@@ -217,6 +217,21 @@ class TokenVerifierTest {
         assertThat(fetchCount).hasValue(3);
     }
 
+    @Test
+    void fetchesKeyThatWasReplacedUnderSameId() throws Exception {
+        JWK oldKey = generateKey("ES256", "shared");
+        JWK newKey = generateKey("ES256", "shared");
+        publishedKeys = new JWKSet(oldKey).toString();
+        TokenVerifier verifier = createVerifier(null);
+        assertThat(verifyToken(verifier, signToken(oldKey, Map.of()))).isEqualTo("ana");
+
+        publishedKeys = new JWKSet(newKey).toString();
+        now = now.plusSeconds(2);
+        assertThat(verifyToken(verifier, signToken(newKey, Map.of()))).isEqualTo("TOKEN_SIGNATURE_INVALID");
+
+        assertThat(verifyToken(verifier, signToken(newKey, Map.of()))).isEqualTo("ana");
+    }
+
     @ParameterizedTest
     @CsvSource({",TOKEN_SIGNATURE_INVALID", "new,TOKEN_INVALID"})
     void waitsForFetchWhenKeyWithoutIdHasNotSignedToken(@Nullable String newKeyId, String oldTokenError)
