@@ -16,6 +16,8 @@ A client now stores the continuation as a resume marker above the floor too, onc
 **Cost.** Up to 13 more bytes in a continuation, and at most one more seek for each page. Storage nodes of 0.4.0 and earlier ignore the new fields.
 Most downloads of several pages from a compacted bucket have three more short lines for each page. Of the real SDKs, only the Node SDK was run with markers.
 
-**Still open.** The marker of a page with CLEAR follows that page. If the connection ends between the two, the page ends above the floor, and a restore comes before
-the next connection, the client lacks that page's omitted rows. Sending the marker first is [unsafe](bug-first-download-of-old-rows.md).
-`reconnectBetweenClearAndItsMarkerGetsOmittedRowAfterRestore` is expected to fail.
+**Second fix.** The marker of a page with CLEAR followed that page. If the connection ended between the two and a restore followed, the client lacked the page's omitted rows.
+Sending the marker first is [unsafe](bug-first-download-of-old-rows.md) only while the client has its old rows. So the gateway now sends a CLEAR with operation ID 1, removes
+the old marker, and then sends the new marker and the page. After each line the client has its old rows, an empty bucket, or the page and its marker.
+`ResumeMarkerTest.reportsMarkerOrEmptyBucketWhereverTheRestartIsInterrupted` failed without the fix, and `BucketStoreTest.reconnectBetweenClearAndItsMarkerGetsOmittedRowAfterRestore`
+resumes from both new states after a restore. It costs one short line for each restarted bucket of several pages.

@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.gateway.protocol.CheckpointLine;
 import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -329,25 +331,36 @@ final class CheckpointTransfer {
     /**
      * Adds the page and replaces its bucket's marker. The new marker precedes the page and the old one is removed after
      * it, so that the client has the marker of its position wherever the connection ends. A page with CLEAR can end at
-     * the position that the client already has, so its marker follows it: otherwise it could vouch for the old rows.
+     * the position that the client already has, so a separate CLEAR first deletes the old rows, which the marker does not describe.
      */
     private void addPageLines(Page page, BucketCursor cursor) {
         ResumeMarker previous = cursor.getMarker();
         ResumeMarker next = ResumeMarker.createIfNeeded(cursor.getClientName(), page.nextRange());
+        if (next != null && page.startsWithClear()) {
+            addClear(cursor);
+            if (previous != null) {
+                addDifference(List.of(), List.of(previous.getName()));
+                previous = null;
+            }
+        }
         boolean isReplaced = !Objects.equals(previous, next);
-        if (isReplaced && next != null && !page.startsWithClear()) {
+        if (isReplaced && next != null) {
             addMarker(next, cursor);
         }
         if (page.line() != null) {
             addLine(page.line());
         }
-        if (isReplaced && next != null && page.startsWithClear()) {
-            addMarker(next, cursor);
-        }
         if (isReplaced && previous != null) {
             addDifference(List.of(), List.of(previous.getName()));
         }
         cursor.setMarker(next);
+    }
+
+    /** Empties the client's bucket and sets its position below every operation. */
+    private void addClear(BucketCursor cursor) {
+        String name = cursor.getClientName();
+        var clear = new Operation(name, 1, Operation.Kind.CLEAR, 0, Bytes.EMPTY, Bytes.EMPTY);
+        addLine(new DataLine(name, 0, true, List.of(clear), view.getDecompressor(), false));
     }
 
     private void addMarker(ResumeMarker marker, BucketCursor cursor) {

@@ -1,7 +1,10 @@
 package io.sentinelsync.gateway.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
+import io.sentinelsync.gateway.protocol.RequestParser;
 import io.sentinelsync.storage.DownloadState;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -31,7 +34,7 @@ class ResumeMarkerTest {
 
     /** The page with CLEAR ends at the position that the client already has. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void removesRowWhoseRemoveHasExpiredWhereverTheRestartIsInterrupted(int lineCount) {
         writeRows();
         receiveLines(simulation.actors.get(0), 3);
@@ -44,6 +47,33 @@ class ResumeMarkerTest {
         receiveLines(simulation.actors.get(1), Integer.MAX_VALUE);
 
         assertThat(ana.client.getRows()).hasSize(ROW_COUNT - 1).doesNotContainKey("jobs/0");
+    }
+
+    /** Only the marker shows storage that a restore has undone an operation on which the page with CLEAR relied. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void reportsMarkerOrEmptyBucketWhereverTheRestartIsInterrupted(int lineCount) {
+        writeRows();
+        receiveLines(simulation.actors.get(0), Integer.MAX_VALUE);
+        long previousCheckpointId = ana.client.getCheckpointId();
+        simulation.source.writeDocument("jobs", "0", "ana", null);
+        simulation.publishCheckpoint();
+        simulation.firstStream.expireHistory();
+
+        receiveLines(simulation.actors.get(1), lineCount);
+
+        Map<String, Long> positions = RequestParser.parseStreamRequest(
+                        RequestParser.parseJson(ana.client.createRequest().getBytes(UTF_8)), "{}")
+                .positions();
+        String bucket = positions.keySet().stream()
+                .filter(name -> name.endsWith("[\"ana\"]"))
+                .collect(MoreCollectors.onlyElement());
+        ResumeMarker marker = ResumeMarker.findReportedMarkers(positions).get(bucket);
+        if (marker == null) {
+            assertThat(positions.get(bucket)).isIn(previousCheckpointId, 1L);
+        }
+        receiveLines(simulation.actors.get(1), Integer.MAX_VALUE);
+        assertThat(ana.client.getRows()).hasSize(ROW_COUNT - 1);
     }
 
     @Test
