@@ -88,8 +88,11 @@ final class RenameDetector {
     /** The identity of each unselected collection that was written since the cursor opened and is in the last listing, by name. */
     private final Map<String, String> unselectedIdentities = new HashMap<>();
 
-    /** The names of {@link #unselectedIdentities} that were reported for the writes to a collection that had them before. */
+    /** The names of unselected collections that were reported for the writes to a collection that had them before. */
     private final Set<String> reportedNames = new HashSet<>();
+
+    /** The unselected collections that had events in an earlier batch. Their deletes can share keys with a selected one indefinitely. */
+    private final Set<String> examinedNames = new HashSet<>();
 
     /** The hashes of the latest keys that were inserted under unresolved names, oldest first. Their changes suggest no rename. */
     private final Set<Long> insertedKeyHashes = new LinkedHashSet<>();
@@ -139,16 +142,25 @@ final class RenameDetector {
         Multimap<DocumentChange, String> possibleDeletes = ImmutableSetMultimap.of();
         if (needsQueries(events)) {
             Map<String, String> identities = listIdentities();
-            removeEndedRenames(identities)
-                    .asMap()
-                    .forEach((name, collections) -> resolved.add(createDiscontinuity(name, collections)));
-            if (unselectedIdentities.entrySet().retainAll(identities.entrySet())) {
-                reportedNames.retainAll(unselectedIdentities.keySet());
+            Multimap<String, String> endedRenames = removeEndedRenames(identities);
+            endedRenames.asMap().forEach((name, collections) -> resolved.add(createDiscontinuity(name, collections)));
+            if (unselectedIdentities.entrySet().retainAll(identities.entrySet()) || !endedRenames.isEmpty()) {
                 insertedKeyHashes.clear();
             }
+            reportedNames.removeIf(name -> !hasUnselectedIdentity(name));
+            examinedNames.removeIf(name -> !hasUnselectedIdentity(name));
             List<DocumentChange> changesWithoutInsert = findChangesWithoutInsert(events);
             renamedCollections.putAll(findRenamedCollections(events, changesWithoutInsert, identities));
             possibleDeletes = findPossibleDeletes(changesWithoutInsert, identities);
+            for (ChangeEvent event : events) {
+                if (event instanceof DocumentChange change && hasUnselectedIdentity(change.collection())) {
+                    examinedNames.add(change.collection());
+                }
+            }
+            if (!renamedCollections.isEmpty()) {
+                // A selected collection has received some of those keys.
+                insertedKeyHashes.clear();
+            }
             renamedListingCount = renamedIdentities.isEmpty() ? 0 : renamedListingCount + 1;
             unselectedListingCount = unselectedIdentities.isEmpty() ? 0 : unselectedListingCount + 1;
         }
@@ -233,15 +245,21 @@ final class RenameDetector {
         for (DocumentChange change : changesWithoutInsert) {
             Bytes document = change.document();
             String name = change.collection();
-            if (document != null && unselectedIdentities.containsKey(name) && !reportedNames.contains(name)) {
+            if (document != null && hasUnselectedIdentity(name) && !reportedNames.contains(name)) {
                 comparedDocuments.put(name, document);
             }
         }
         if (!comparedDocuments.isEmpty()) {
             renamedCollections.putAll(findCollectionsWithWrites(comparedDocuments, identities));
         }
-        reportedNames.addAll(Sets.intersection(renamedCollections.keySet(), unselectedIdentities.keySet()));
+        reportedNames.addAll(Sets.filter(renamedCollections.keySet(), this::hasUnselectedIdentity));
         return renamedCollections;
+    }
+
+    /** Returns whether {@code name} denotes a new collection that no listing has shown under a selected name. */
+    private boolean hasUnselectedIdentity(String name) {
+        String identity = renamedIdentities.get(name);
+        return unselectedIdentities.containsKey(name) || (identity != null && !selectedNames.containsKey(identity));
     }
 
     /** Suspects each new name except {@code writtenNames}, because a collection can get a second name after its writes. */
@@ -285,7 +303,8 @@ final class RenameDetector {
         List<DocumentChange> deletes = changes.stream()
                 .filter(change -> change.document() == null
                         && (!identities.containsKey(change.collection())
-                                || unselectedIdentities.containsKey(change.collection())))
+                                || (hasUnselectedIdentity(change.collection())
+                                        && !examinedNames.contains(change.collection()))))
                 .limit(MAX_POSSIBLE_DELETE_COUNT / Math.max(1, collections.size()))
                 .toList();
         Multimap<DocumentChange, String> found = HashMultimap.create();

@@ -230,6 +230,59 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
+    void ignoresDeleteInKnownCollectionAfterAnotherIsDropped() {
+        identities.putAll(Map.of("notes", "third", "scratch", "fourth"));
+        DocumentChange insert = createInsert("notes", 1);
+        detector.resolveEvents(List.of(insert, createInsert("scratch", 1)));
+        identities.remove("scratch");
+
+        assertThat(detector.resolveEvents(List.of(new DocumentChange("notes", insert.key(), null))))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After its first batch, the deletes under a name count as those of the collection that has it.",
+            withExceptions = AssertionError.class)
+    void reportsDeleteInSecondBatchUnderNameThatAnotherCollectionHasNow() {
+        identities.put("temporary", "third");
+        detector.resolveEvents(List.of(createInsert("temporary", 1)));
+        DocumentKey key = createInsert("temporary", 2).key();
+
+        assertThat(detector.resolveEvents(List.of(new DocumentChange("temporary", key, null))))
+                .contains(DocumentChange.createPossibleDelete("orders", key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsDeleteAtSecondUseOfTemporaryName(boolean isNameReused) {
+        DocumentChange insert = createInsert("temporary", 1);
+        storedDocuments.put("orders", insert.document());
+        assertThat(listReportedCollections(insert)).containsExactly("orders");
+        storedDocuments.clear();
+        if (isNameReused) {
+            identities.put("temporary", "third");
+        }
+
+        assertThat(detector.resolveEvents(List.of(new DocumentChange("temporary", insert.key(), null))))
+                .containsExactly(DocumentChange.createPossibleDelete("orders", insert.key()));
+    }
+
+    @Test
+    void reportsUpdateUnderReusedNameAfterSelectedCollectionIsDropped() {
+        identities.put("legacy", "third");
+        var widerDetector =
+                new RenameDetector(CollectionFilter.of(List.of("orders", "legacy"), List.of()), this, Set.of());
+        identities.remove("legacy");
+        identities.put("temporary", "fourth");
+        DocumentChange update = createWrite("temporary", 1, 2);
+        storedDocuments.put("orders", update.document());
+
+        assertThat(widerDetector.resolveEvents(List.of(update))).singleElement().isInstanceOf(Discontinuity.class);
+        assertThat(widerDetector.resolveEvents(List.of(update))).isEmpty();
+    }
+
+    @Test
     void reportsRecreatedCollectionAlthoughAnotherNewOneIsWrittenFirst() {
         identities.remove("orders");
         identities.putAll(Map.of("renamed", "recreated", "scratch", "third"));
