@@ -10,4 +10,5 @@
 - **Second fix.** Claims are not written to disk, so the sample is empty after a restart of all gateways. `UserLosses` then compares the rules alone, and holds a
   deployment in which an existing table depends on a claim or parameter that the current rules do not read. `UserLossesTest.reportsMistypedClaimIfNoGatewayKnowsAUser`
   and `reports*WithoutUsers` failed without it. A correct new claim needs `confirm` in that state, also in a cluster that never had clients.
+  Another independent model tester showed that it ignored the keys of a nested claim, which it now compares too.
 - **Limits.** Without users, a renamed sync stream passes, and so does a wrong claim that another rule already reads.

@@ -18,6 +18,7 @@ import io.sentinelsync.rules.RulesError;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.plan.CollectionPattern;
 import io.sentinelsync.rules.plan.Expr;
+import io.sentinelsync.rules.plan.Operator;
 import io.sentinelsync.rules.plan.Plan;
 import io.sentinelsync.rules.plan.Resolver;
 import io.sentinelsync.rules.plan.RowQuery;
@@ -220,6 +221,16 @@ final class UserLosses {
 
     /** Edition 1 reads a parameter with an operator on the whole request object, whose path is empty. */
     private static boolean isParameterAccess(Expr node) {
+        if (node instanceof Expr.Call extraction
+                && Set.of(
+                                Operator.EXTRACT_VALUE,
+                                Operator.EXTRACT_JSON,
+                                Operator.LEGACY_EXTRACT_VALUE,
+                                Operator.LEGACY_EXTRACT_JSON)
+                        .contains(extraction.operator())
+                && isParameterAccess(extraction.arguments().get(0))) {
+            return true;
+        }
         return node instanceof Expr.Call call
                 ? call.arguments().get(0) instanceof Expr.Parameter object
                         && object.path().isEmpty()

@@ -192,6 +192,7 @@ class UserLossesTest {
             FROM catalog                   | FROM catalog WHERE owner = auth.parameter('employee')  | 0
             FROM catalog                   | FROM products WHERE crew = auth.parameter('crew')      | 0
             auth.parameter('employee')     | auth.user_id()                                         | 0
+            auth.parameter('employee')     | auth.parameter('employee') ->> 'nmae'                  | 1
             own:                           | renamed:                                               | 0
             """)
     void reportsOnlyNewParameterOfExistingTableWithoutUsers(String original, String replacement, int reasonCount) {
