@@ -18,6 +18,8 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three of seven nodes are down. They are a majority of the metadata's five voters, and the stream has all its members. */
 class MetadataMajorityLossTest {
@@ -64,10 +66,13 @@ class MetadataMajorityLossTest {
         assertThat(stream.readCheckpoint()).containsKey("jobs/1");
     }
 
-    @Test
-    void keepsConnectedClientWithoutReportOfLoadBalancer() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsConnectedClientWithoutReportOfLoadBalancer(boolean hasPeerGateway) {
         Future<?> streamEnd = readUntilStreamEnd();
-        addPeerGateway(MetadataRoute.UNKNOWN);
+        if (hasPeerGateway) {
+            addPeerGateway(MetadataRoute.UNKNOWN);
+        }
 
         gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
 

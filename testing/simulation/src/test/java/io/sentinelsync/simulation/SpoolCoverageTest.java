@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one spool has learned of a stream, so the segments of the other reader omit that stream's collection. */
 class SpoolCoverageTest {
@@ -26,8 +27,14 @@ class SpoolCoverageTest {
         simulation.spools.get(2).ignoresMetadata = true;
         wideStream = simulation.addStream(OWNER);
         simulation.awaitConvergence();
-        // The leader reports its position to the spools periodically.
+    }
+
+    /** The leader reports its position to the spools periodically. */
+    private void waitForPositionReport() {
         simulation.loop.runFor(Duration.ofSeconds(5));
+    }
+
+    private void crashLeaderAndWriteBacklog() {
         wideStream.getLeader().crashLeader();
         for (int count = 0; count < 600; count++) {
             simulation.source.putDocument("parts", count % 100, OWNER, false);
@@ -37,11 +44,30 @@ class SpoolCoverageTest {
 
     @Test
     void reportsSingleCopyOfCollectionThatOtherSpoolsOmit() {
+        waitForPositionReport();
+        crashLeaderAndWriteBacklog();
+
         assertThat(simulation.spools.get(1).getStatus().soleCounterCount()).isPositive();
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "The stream's last report was that it needs no events; see journal/bug-spools-purge-unreported-position.md",
+            withExceptions = AssertionError.class)
+    void reportsSingleCopyIfLeaderCrashesBeforeReportingItsFirstPosition() {
+        crashLeaderAndWriteBacklog();
+
+        var status = simulation.spools.get(1).getStatus();
+        assertThat(status.soleCounterCount())
+                .as("soleCounterCount of %s", status)
+                .isPositive();
+    }
+
+    @Test
     void handsOverCollectionThatOtherSpoolsOmitted() {
+        waitForPositionReport();
+        crashLeaderAndWriteBacklog();
         // The other spools keep their incomplete segments for this stream.
         narrowStream.getLeader().crashLeader();
         ModelSpool wideSpool = simulation.spools.get(1);
