@@ -10,6 +10,7 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import io.sentinelsync.admin.AdminMessages;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.ingest.spool.SpoolDirectory;
 import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.simulator.SourceBehavior;
 import java.io.IOException;
@@ -82,10 +83,14 @@ class IngestIT extends FaultClusterFixture {
                         status -> !status.findValuesAsText("holdsPosition").contains("false"));
 
         listNodes().forEach(cluster::killNode);
+        var spool = new SpoolDirectory(getCopierSpoolPath());
+        List<Long> initialSegmentIds = spool.listSegments();
         cluster.startNode(survivor);
         cluster.getAdmin().waitForStatus(TIMEOUT, status -> status.toString().contains("NO_QUORUM"));
         CompletableFuture<JsonNode> export = CompletableFuture.supplyAsync(cluster.getAdmin()::exportMetadata);
-        // The short retention truncates the log at once, so it must wait for the reader, which bumps once it is open.
+        // The short retention truncates the log at once, so it must wait for the reader. A new segment shows its first
+        // fetch, which a bump can precede (see ImageVerifyingCursor).
+        await().atMost(TIMEOUT).until(() -> !initialSegmentIds.containsAll(spool.listSegments()));
         var sentinelQuery = database.getCollection("_sentinel_sync").find(Filters.eq("sentinel"));
         var initialSentinel = sentinelQuery.first();
         await().atMost(TIMEOUT).until(() -> !initialSentinel.equals(sentinelQuery.first()));
@@ -139,9 +144,7 @@ class IngestIT extends FaultClusterFixture {
         readers.forEach(cluster::killNode);
         writeBeyondRetention();
 
-        Path spool = Path.of(
-                cluster.getDescriptor().nodes().get(copierIndex).dataDirectory().toString(), "spool");
-        for (Path segment : MoreFiles.listFiles(spool)) {
+        for (Path segment : MoreFiles.listFiles(getCopierSpoolPath())) {
             try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
                 file.seek(file.length() / 2);
                 file.writeLong(-1);
@@ -192,6 +195,11 @@ class IngestIT extends FaultClusterFixture {
 
         confirmEdit();
         assertThat(countResnapshots()).isEqualTo(2);
+    }
+
+    private Path getCopierSpoolPath() {
+        return Path.of(
+                cluster.getDescriptor().nodes().get(copierIndex).dataDirectory().toString(), "spool");
     }
 
     private List<NodeId> listReaders() {
