@@ -6,6 +6,6 @@
   after it has read a further one, for which it polls at intervals of up to 250 ms. The test could truncate the log in between.
   A marker write is not the cause: a node that starts without a quorum writes none.
 - **Fix.** The test also waits for a new segment. Its retention, workload and assertions are unchanged.
-- **Test.** In a patched build, the node was killed while it held the last bump, and the poll took 800 ms longer. Both runs that waited only for a bump failed,
-  with `RESUME_TOKEN_EXPIRED` at the first fetch. With the wait for a segment, the test passed.
+- **Test.** In a patched build, the node was killed while it held the last bump, and the poll took 800 ms longer. All four runs that waited only for a bump failed.
+  The two whose logs were read had `RESUME_TOKEN_EXPIRED` at the first fetch. Both runs that waited for a segment passed.
 - **Cost.** None.

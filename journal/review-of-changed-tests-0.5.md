@@ -49,3 +49,29 @@ after the answer, later than in 0.4.0. That delay remains, and both cases requir
 
 All eight tests with `@ExpectedToFail` were run, and none fails in its setup. Three accepted any exception, and now accept only `AssertionError`.
 `publishesNoDocumentFromAfterItsCheckpoint` failed because a version was logged twice. It now fails because the stream logs the later version instead of the earlier one.
+
+## Later changes
+
+An independent model reviewer read each removed or altered line of the tests, fakes, checkers and models in `cdb6d234..58504e2a`. No code of `tools/simulator/src/main` changed.
+
+| Test | Verdict |
+|---|---|
+| `SpoolCoverageTest` | Eased: 5 s more before the crash avoid [an open bug](bug-spools-purge-unreported-position.md). The earlier timing is restored as an expected failure |
+| `MetadataMajorityLossTest` | The case without another gateway had been replaced. It is restored, and passes |
+| `IngestIT` | The wait for a bump is as strict, but left [a race](bug-test-truncates-before-first-fetch.md) in the test |
+| `ReplicatedLogTest` | It now checks the exact applied sequence, also across a forced election. It accepts up to nine elections, so it no longer detects one that the pipeline causes. Not restored, because load causes them too |
+| `StreamLogFaultTest` | As strict. It uses another cluster only after the checker has reported another violation |
+| `BucketPositions`, `LineParser` | Changed with the behavior. They accept only the two names of origin markers, with MOVE operations and a valid checksum, and refuse an obsolete one |
+| `ModelSyncClient` | Changed with the behavior. A client with rows may lack a write checkpoint only if it connected with an `unconfirmed` marker |
+| `HttpEndpointTest`, `RSocketEndpointTest`, `IsolationTest`, `ResumeMarkerTest`, `MigrationTest` | As strict. They allow for the markers' lines or the cutover request, and their counts are still exact |
+| `InPlaceRulesIT` | As strict. Only the SDK's local bucket number may differ between the two clients |
+| `PromiseChecker` | As strict for every earlier kind of event. It skips only possible deletes, which are new |
+| `InterleavingTest` | As strict. The earlier setup fails for seeds 164, 190 and 282 of 300, only by a correct `COLLECTION_REPLACED`, and the checker reports nothing |
+| `RenameDetectorTest` | Changed with the behavior: possible deletes, no limit on comparisons, and an update of a copy is reported. `UnreportedChangeTest` checks the answer after a possible delete |
+| `UnreportedChangeTest` | Changed with the behavior: an answer waits for the scan of a bulk load |
+| `LogTruncationTest` | The former expected failure requires a restart instead of a running server, but also no fatal error and the exact applied entries |
+| `BucketStoreTest` | The former expected failure now assumes the gateway's order of lines. `ResumeMarkerTest` checks that order, and two of its cases fail without the fix |
+| `PlanDifferenceTest` | Changed with the behavior. The queries with different columns have a case of their own, which requires a scan |
+| `FeedTest` | The members supply a `VoterHistory`, which the fix needs. The assertions are unchanged |
+| `InPlaceCommandTest`, `RejectedDocumentDigestTest` | Stricter. The earlier properties are still asserted |
+| `FullFollowerTest`, `ProvisionalSpoolTest`, `UserLossesTest` and the other fakes | As strict. The earlier cases keep their assertions |
