@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.replica;
 
+import com.google.common.collect.Comparators;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.storage.StorageSettings;
 import io.sentinelsync.storage.engine.BucketStore;
@@ -24,6 +25,10 @@ final class StoreMaintenance {
     /** Lets the log be purged during a snapshot, which writes more in one flush interval than the log should hold. */
     private static final long FLUSH_BYTES = 128 << 20;
 
+    /** The log's members keep each unflushed entry on their heaps, and stall if too many are older than 30 s. */
+    private static final int MAX_DEFERRED_ENTRY_COUNT = 1000;
+
+    private static final Duration BUSY_FLUSH_INTERVAL = Duration.ofSeconds(15);
     private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(700);
     private static final Duration SHARED_ROW_INTERVAL = Duration.ofSeconds(3);
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(30);
@@ -110,7 +115,7 @@ final class StoreMaintenance {
         }
         boolean exceedsFlushBytes =
                 appliedBytes - appliedBytesAtFlushStart >= Math.min(FLUSH_BYTES, getMaxUnflushedBytes() / 2);
-        if (flushTask.isDue(exceedsFlushBytes ? Duration.ZERO : environment.settings.flushInterval())) {
+        if (flushTask.isDue(exceedsFlushBytes ? Duration.ZERO : getFlushInterval())) {
             startFlush();
         }
         if (compactionTask.isDue(COMPACTION_INTERVAL)) {
@@ -161,6 +166,13 @@ final class StoreMaintenance {
             }
             flushedBytes.accumulateAndGet(coveredBytes, Math::max);
         };
+    }
+
+    private Duration getFlushInterval() {
+        Duration interval = environment.settings.flushInterval();
+        return store.getHead().position().index() - store.getFlushedIndex() > MAX_DEFERRED_ENTRY_COUNT
+                ? Comparators.min(interval, BUSY_FLUSH_INTERVAL)
+                : interval;
     }
 
     private long getMaxUnflushedBytes() {

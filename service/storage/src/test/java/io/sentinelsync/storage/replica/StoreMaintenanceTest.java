@@ -1,6 +1,7 @@
 package io.sentinelsync.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -32,19 +33,9 @@ class StoreMaintenanceTest {
         var diskBudget = new DiskBudget();
         diskBudget.recordSpace(2 * FREE_BYTES, FREE_BYTES);
         var model = new ModelStream(1);
-        Duration interval = Duration.ofDays(10_000);
         try (var resources = new RocksResources(64 << 20);
                 BucketStore store = BucketStore.open(resources, directory, EngineLimits.DEFAULT);
-                var environment = new ReplicaEnvironment(
-                        null,
-                        null,
-                        new SimpleMeterRegistry(),
-                        diskBudget,
-                        new BackgroundBudget(1, System.nanoTime()),
-                        failure -> {},
-                        null,
-                        resources,
-                        new StorageSettings(directory, 1, interval, interval, interval, 1, interval))) {
+                var environment = createEnvironment(diskBudget, resources, directory)) {
             store.initializePartitions(PartitionSets.toBitSet(Set.of(Buckets.getPartition("manuals"))));
             long initialFlushedIndex = store.getFlushedIndex();
             var maintenance = new StoreMaintenance(environment, store, failure -> {});
@@ -56,14 +47,58 @@ class StoreMaintenanceTest {
                 maintenance.recordAppliedEntry(entry);
                 maintenance.startDueTasks(0);
             }
-            for (ExecutorService executor : List.of(environment.backgroundExecutor, environment.compactionExecutor)) {
-                executor.shutdown();
-                Uninterruptibles.awaitTerminationUninterruptibly(executor);
-            }
+            awaitBackgroundTasks(environment);
 
             assertThat(store.getFlushedIndex() > initialFlushedIndex || !diskBudget.admitsWrites())
                     .as("the store has flushed, or the budget refuses log writes")
                     .isTrue();
+        }
+    }
+
+    @Test
+    void flushesManySmallEntriesBeforeLongInterval(@TempDir Path directory) {
+        var model = new ModelStream(1);
+        try (var resources = new RocksResources(64 << 20);
+                BucketStore store = BucketStore.open(resources, directory, EngineLimits.DEFAULT);
+                var environment = createEnvironment(new DiskBudget(), resources, directory)) {
+            store.initializePartitions(PartitionSets.toBitSet(Set.of(Buckets.getPartition("manuals"))));
+            var maintenance = new StoreMaintenance(environment, store, failure -> {});
+            for (int entryIndex = 0; entryIndex < 1024; entryIndex++) {
+                FeedEntry entry = model.commitEntry(true);
+                store.applyEntry(entry);
+                maintenance.recordAppliedEntry(entry);
+            }
+
+            try {
+                await().pollInSameThread().atMost(Duration.ofSeconds(45)).until(() -> {
+                    maintenance.startDueTasks(0);
+                    return store.getFlushedIndex() == store.getHead().position().index();
+                });
+            } finally {
+                awaitBackgroundTasks(environment);
+            }
+        }
+    }
+
+    private static ReplicaEnvironment createEnvironment(
+            DiskBudget diskBudget, RocksResources resources, Path directory) {
+        Duration interval = Duration.ofDays(10_000);
+        return new ReplicaEnvironment(
+                null,
+                null,
+                new SimpleMeterRegistry(),
+                diskBudget,
+                new BackgroundBudget(1, System.nanoTime()),
+                failure -> {},
+                null,
+                resources,
+                new StorageSettings(directory, 1, interval, interval, interval, 1, interval));
+    }
+
+    private static void awaitBackgroundTasks(ReplicaEnvironment environment) {
+        for (ExecutorService executor : List.of(environment.backgroundExecutor, environment.compactionExecutor)) {
+            executor.shutdown();
+            Uninterruptibles.awaitTerminationUninterruptibly(executor);
         }
     }
 }
