@@ -24,3 +24,18 @@ The slow scans read 25 to 90 documents a second at a load average above 100. The
 | Broken, and fixed since | No re-snapshot after a restart; convergence [after a rename on DocumentDB](bug-rename-after-recreation.md), in a separate run |
 | Broken | A change in place delays confirmations by at most 2 s: one of those slow scans took 89 s |
 | Not checked by a record | Latency, capacity and memory limits, the rules language, authentication, the source's requirements, and most commands |
+
+## At commit 6991f00
+
+Two further independent model testers ran the earlier checkers unchanged.
+
+| Source | Seed | Faults and actions | Result |
+|---|---|---|---|
+| MongoDB | 7301 | Kills, pauses, one-way partitions, flipped bits, rollbacks, deployments | No violation |
+| Simulator | 7302 | Old and empty disks, expired tokens, restores of the source | No violation |
+| Simulator | 7305 | Power loss of whole file systems | No violation |
+| Simulator | 7308 | One frozen file system | No violation |
+| Simulator | | A rolling upgrade from 0.4.0 with faults, 23,912 checkpoints | P1 to P5 held. [A node stayed ready without a feed](bug-inbound-block-leaves-node-ready.md) |
+| Both | | Upgrades and downgrades, role changes, removals and restores, 105,162 checkpoints | No violation |
+
+The first four runs had 49,470 checkpoints and 12,980 answers. No time limit was checked.
