@@ -12,3 +12,4 @@
   and `reports*WithoutUsers` failed without it. A correct new claim needs `confirm` in that state, also in a cluster that never had clients.
   Another independent model tester showed that it ignored the keys of a nested claim, which it now compares too.
 - **Limits.** Without users, a renamed sync stream passes, and so does a wrong claim that another rule already reads.
+  So does a key that is read through `json_each` or another function (`reportsMistypedKeyOfFunctionResultWithoutUsers` is expected to fail).

@@ -91,6 +91,19 @@ class UserLossesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Only keys that are read directly from a parameter are compared.",
+            withExceptions = AssertionError.class)
+    void reportsMistypedKeyOfFunctionResultWithoutUsers() {
+        String rules =
+                RULES.replace("auth.parameter('employee')", "ifnull(auth.parameter('employee'), '{}') ->> 'name'");
+
+        assertThat(UserLosses.describeLosses(
+                        List.of(), createVersion(rules), createVersion(rules.replace("'name'", "'nmae'"))))
+                .hasSize(1);
+    }
+
+    @Test
     void doesNotMistakeUnreadRowsOfSharedBucketForLoss() {
         String merged = RULES.replace(
                 "query: SELECT _id AS id FROM catalog",

@@ -283,6 +283,51 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
+    @ExpectedToFail(value = "A reused name is reported for one collection only.", withExceptions = AssertionError.class)
+    void reportsSecondCollectionUnderReusedName() {
+        identities.put("items", "third");
+        var widerDetector =
+                new RenameDetector(CollectionFilter.of(List.of("orders", "items"), List.of()), this, Set.of());
+        identities.put("temporary", "fourth");
+        DocumentChange itemUpdate = createWrite("temporary", 1, 2);
+        DocumentChange orderUpdate = createWrite("temporary", 2, 2);
+        storedDocuments.put("items", itemUpdate.document());
+        storedDocuments.put("orders", orderUpdate.document());
+        widerDetector.resolveEvents(List.of(itemUpdate));
+
+        assertThat(widerDetector.resolveEvents(List.of(orderUpdate))).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The insert of an unreported rename stays remembered.",
+            withExceptions = AssertionError.class)
+    void reportsDeleteOfKeyThatWasUpdatedAfterEarlierRename() {
+        DocumentChange insert = createInsert("temporary", 1);
+        DocumentChange update = createWrite("orders", 1, 2);
+        storedDocuments.put("orders", update.document());
+        detector.resolveEvents(List.of(insert, update));
+        storedDocuments.clear();
+
+        assertThat(detector.resolveEvents(List.of(new DocumentChange("temporary", insert.key(), null))))
+                .isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The first batch of each new identity yields possible deletes.",
+            withExceptions = AssertionError.class)
+    void ignoresDeleteInCollectionThatWasLoadedUnderAnotherName() {
+        identities.put("staging", "third");
+        DocumentChange insert = createInsert("staging", 1);
+        detector.resolveEvents(List.of(insert));
+        identities.put("queue", identities.remove("staging"));
+
+        assertThat(detector.resolveEvents(List.of(new DocumentChange("queue", insert.key(), null))))
+                .isEmpty();
+    }
+
+    @Test
     void reportsRecreatedCollectionAlthoughAnotherNewOneIsWrittenFirst() {
         identities.remove("orders");
         identities.putAll(Map.of("renamed", "recreated", "scratch", "third"));
