@@ -36,7 +36,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.junit.jupiter.api.AfterEach;
@@ -162,6 +164,37 @@ class SourceAdapterIT {
                         unused -> assertThat(discontinuities)
                                 .map(ChangeEvent.Discontinuity::collections)
                                 .contains(List.of("orders")));
+    }
+
+    @Test
+    void reportsInsertOfDeeplyNestedKeyUnderTemporaryName() {
+        expectsDiscontinuities = true;
+        getCollection("orders").insertOne(BsonDocument.parse("{_id: 1}"));
+        confirmBump();
+        getCollection("orders").renameCollection(new MongoNamespace(EmbeddedSimulator.DATABASE, "renamed"));
+        getCollection("renamed").insertOne(new BsonDocument("_id", createDeeplyNestedId(1)));
+        getCollection("renamed").renameCollection(new MongoNamespace(EmbeddedSimulator.DATABASE, "orders"));
+
+        confirmBump();
+
+        assertThat(discontinuities).map(ChangeEvent.Discontinuity::collections).containsOnly(List.of("orders"));
+    }
+
+    @Test
+    void findsMissingKeysThatAreTooDeeplyNestedForQuery() {
+        getCollection("orders").insertOne(BsonDocument.parse("{_id: 1}"));
+        getCollection("orders").insertOne(new BsonDocument("_id", createDeeplyNestedId(1)));
+        List<DocumentKey> keys = Stream.of(
+                        new BsonInt32(1), new BsonInt32(2), createDeeplyNestedId(1), createDeeplyNestedId(2))
+                .map(DocumentKey::fromBsonValue)
+                .toList();
+
+        retryUntil(() -> source.findMissingKeys("orders", keys).equals(List.of(keys.get(1), keys.get(3))));
+    }
+
+    /** Returns an {@code _id} of 197 levels, which an insert can hold and an {@code $in} filter cannot. */
+    private static BsonDocument createDeeplyNestedId(int value) {
+        return BsonDocument.parse("{before: 1, nested: ".repeat(197) + value + ", after: 1}".repeat(197));
     }
 
     @Test

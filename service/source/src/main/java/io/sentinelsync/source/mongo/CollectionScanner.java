@@ -15,6 +15,7 @@ import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,8 +27,11 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
+import org.bson.BsonMaxKey;
+import org.bson.BsonMinKey;
 import org.bson.BsonString;
 import org.bson.BsonType;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one collection in key order, with short queries on one server. */
@@ -45,6 +49,9 @@ final class CollectionScanner {
     private static final Duration MAX_LAST_KEY_TIME = Duration.ofSeconds(1);
 
     private static final int VISIT_BATCH_SIZE = 2000;
+
+    /** MongoDB's limit for stored documents. A command may have 200 levels, which include those of its filter. */
+    private static final int MAX_QUERIED_KEY_DEPTH = 180;
 
     private static final BsonDocument ALL_TEXT_KEYS = BsonDocument.parse("{$gte: ''}");
 
@@ -93,10 +100,9 @@ final class CollectionScanner {
     List<DocumentKey> findMissingKeys(List<DocumentKey> keys) {
         List<DocumentKey> queried =
                 keys.stream().filter(CollectionScanner::isExpressible).toList();
-        var ids = new BsonArray(queried.stream().map(DocumentKey::toBsonValue).toList());
         BsonDocument distinct = createCommand("distinct")
                 .append("key", new BsonString("_id"))
-                .append("query", new BsonDocument("_id", new BsonDocument("$in", ids)));
+                .append("query", createKeyFilter(queried));
         Set<DocumentKey> present = session.runCommand(distinct).getArray("values").stream()
                 .map(DocumentKey::fromBsonValue)
                 .collect(Collectors.toSet());
@@ -107,10 +113,7 @@ final class CollectionScanner {
     List<Bytes> findDocuments(Collection<Bytes> documents) {
         Multimap<DocumentKey, Bytes> byKey = Multimaps.index(documents, CollectionScanner::parseKey);
         List<Bytes> found = new ArrayList<>();
-        var ids = new BsonArray(
-                byKey.keySet().stream().map(DocumentKey::toBsonValue).toList());
-        BsonDocument find =
-                createCommand("find").append("filter", new BsonDocument("_id", new BsonDocument("$in", ids)));
+        BsonDocument find = createCommand("find").append("filter", createKeyFilter(byKey.keySet()));
         try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
             while (!cursor.isExhausted()) {
                 for (Bytes stored : cursor.readBatch(new BsonDocument())) {
@@ -123,6 +126,45 @@ final class CollectionScanner {
             }
         }
         return found;
+    }
+
+    /** Matches a superset of {@code keys}: one that exceeds {@link #MAX_QUERIED_KEY_DEPTH} becomes a range that contains it. */
+    private static BsonDocument createKeyFilter(Collection<DocumentKey> keys) {
+        var ids = new BsonArray();
+        Set<BsonDocument> filters = new LinkedHashSet<>();
+        for (DocumentKey key : keys) {
+            BsonValue id = key.toBsonValue();
+            BsonValue lowerBound = truncateValue(id, MAX_QUERIED_KEY_DEPTH, new BsonMinKey());
+            if (lowerBound.equals(id)) {
+                ids.add(id);
+            } else {
+                BsonValue upperBound = truncateValue(id, MAX_QUERIED_KEY_DEPTH, new BsonMaxKey());
+                filters.add(new BsonDocument("_id", new BsonDocument("$gt", lowerBound).append("$lt", upperBound)));
+            }
+        }
+        filters.add(new BsonDocument("_id", new BsonDocument("$in", ids)));
+        return filters.size() == 1
+                ? filters.iterator().next()
+                : new BsonDocument("$or", new BsonArray(List.copyOf(filters)));
+    }
+
+    /** Returns {@code value} with {@code replacement} for each document or array below {@code maxDepth} levels. */
+    private static BsonValue truncateValue(BsonValue value, int maxDepth, BsonValue replacement) {
+        if (!value.isDocument() && !value.isArray()) {
+            return value;
+        }
+        if (maxDepth == 0) {
+            return replacement;
+        }
+        if (value.isArray()) {
+            return new BsonArray(value.asArray().stream()
+                    .map(element -> truncateValue(element, maxDepth - 1, replacement))
+                    .toList());
+        }
+        var truncated = new BsonDocument();
+        value.asDocument()
+                .forEach((name, field) -> truncated.put(name, truncateValue(field, maxDepth - 1, replacement)));
+        return truncated;
     }
 
     List<KeyRange> splitKeyRanges(int maxRangeCount) {
