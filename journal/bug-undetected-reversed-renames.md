@@ -22,5 +22,4 @@ A scan has one such pair. Both renames fall between the two lookups of a read, w
 - A reopen whenever an excluded name loses its identity would never deliver a sentinel event while short-lived collections come and go.
 - The stream's index can decide the other two rows for keys with rows, as it does [for deletes](bug-delete-under-temporary-name.md). That needs an event with a document which earlier releases do not apply, and so a feature level.
 
-**Limits of the possible deletes.** One batch yields at most 100,000. None is reported for a key that the replicated collection has again, whose insert then causes the rescan, or
-for a key that an earlier collection had under the same name without appearing in any listing.
+**Limits of the possible deletes.** One batch yields at most 100,000. None is reported for a key that the replicated collection has again, whose insert then causes the rescan.

@@ -1,12 +1,14 @@
 package io.sentinelsync.source.mongo;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
@@ -21,20 +23,27 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Finds the writes to a selected collection under another name, on a source that reports no renames. If the collection gets
  * its name back, no listing shows a difference. One cursor uses it, and excludes only the unselected collections that existed
  * when it opened. Not thread-safe.
  *
- * <p>Any other name that still exists is a selected collection if it has that collection's identity. One that no
- * longer exists was a selected collection if that collection now holds a document exactly as written there. A document that
+ * <p>Invariant: if the last write to a key of a selected collection had an unresolved name, the cursor reports that collection, or a
+ * possible delete of that key, at some time after the write. A listing shows which collection has a name now, never which one had it
+ * at a write, so every such write is compared with every selected collection, and a collection that has no selected name at that time
+ * is watched until it has one. Only a name that an unselected collection has now is exempt in part, because a copy has the same events:
+ * see {@link #insertedKeyHashes}, {@link #examinedNames} and {@link #reportedNames}.
+ *
+ * <p>A name is a selected collection if it has that collection's identity. It
+ * was a selected collection if that collection now holds a document exactly as written there. A document that
  * differs has a later event, possibly under the same name, so no number of differences resolves that name. A delete has no
  * document, so it becomes a {@linkplain DocumentChange#createPossibleDelete possible delete} in each selected collection that lacks its key.
  *
@@ -88,13 +97,13 @@ final class RenameDetector {
     /** The identity of each unselected collection that was written since the cursor opened and is in the last listing, by name. */
     private final Map<String, String> unselectedIdentities = new HashMap<>();
 
-    /** The names of unselected collections that were reported for the writes to a collection that had them before. */
-    private final Set<String> reportedNames = new HashSet<>();
+    /** The selected collections that were reported for each name since it got its identity. Their scans cover all earlier writes. */
+    private final SetMultimap<String, String> reportedNames = HashMultimap.create();
 
     /** The unselected collections that had events in an earlier batch. Their deletes can share keys with a selected one indefinitely. */
     private final Set<String> examinedNames = new HashSet<>();
 
-    /** The hashes of the latest keys that were inserted under unresolved names, oldest first. Their changes suggest no rename. */
+    /** The hashes of the latest keys that were inserted under the names of unselected collections, oldest first. Their updates suggest no rename. */
     private final Set<Long> insertedKeyHashes = new LinkedHashSet<>();
 
     private final Set<String> listedSelectedNames = new HashSet<>();
@@ -142,16 +151,17 @@ final class RenameDetector {
         Multimap<DocumentChange, String> possibleDeletes = ImmutableSetMultimap.of();
         if (needsQueries(events)) {
             Map<String, String> identities = listIdentities();
+            int renamedCount = renamedIdentities.size();
             Multimap<String, String> endedRenames = removeEndedRenames(identities);
             endedRenames.asMap().forEach((name, collections) -> resolved.add(createDiscontinuity(name, collections)));
-            if (unselectedIdentities.entrySet().retainAll(identities.entrySet()) || !endedRenames.isEmpty()) {
+            if (unselectedIdentities.entrySet().retainAll(identities.entrySet())
+                    || renamedIdentities.size() < renamedCount) {
                 insertedKeyHashes.clear();
             }
-            reportedNames.removeIf(name -> !hasUnselectedIdentity(name));
+            reportedNames.keySet().retainAll(Sets.union(unselectedIdentities.keySet(), renamedIdentities.keySet()));
             examinedNames.removeIf(name -> !hasUnselectedIdentity(name));
-            List<DocumentChange> changesWithoutInsert = findChangesWithoutInsert(events);
-            renamedCollections.putAll(findRenamedCollections(events, changesWithoutInsert, identities));
-            possibleDeletes = findPossibleDeletes(changesWithoutInsert, identities);
+            renamedCollections.putAll(findRenamedCollections(events, identities));
+            possibleDeletes = findPossibleDeletes(events, identities);
             for (ChangeEvent event : events) {
                 if (event instanceof DocumentChange change && hasUnselectedIdentity(change.collection())) {
                     examinedNames.add(change.collection());
@@ -213,8 +223,7 @@ final class RenameDetector {
     }
 
     /** Returns the other selected collections that each unresolved name of {@code events} has denoted. */
-    private Multimap<String, String> findRenamedCollections(
-            List<ChangeEvent> events, List<DocumentChange> changesWithoutInsert, Map<String, String> identities) {
+    private Multimap<String, String> findRenamedCollections(List<ChangeEvent> events, Map<String, String> identities) {
         ListMultimap<String, DocumentChange> changesByName =
                 MultimapBuilder.hashKeys().arrayListValues().build();
         for (ChangeEvent event : events) {
@@ -226,34 +235,55 @@ final class RenameDetector {
         Multimap<String, Bytes> comparedDocuments = HashMultimap.create();
         for (String name : changesByName.keySet()) {
             String identity = identities.get(name);
-            if (identity == null) {
-                comparedDocuments.putAll(name, listLastVersions(changesByName.get(name)));
-                if (hasLostSelectedName) {
-                    watchNewNames(identities, changesByName.keySet());
-                }
-            } else if (!renamedIdentities.containsKey(name) && !unselectedIdentities.containsKey(name)) {
-                if (renamedCollections.putAll(name, Sets.difference(selectedNames.get(identity), Set.of(name)))
-                        || (hasLostSelectedName && !identity.isEmpty())) {
-                    renamedIdentities.put(name, identity);
-                } else if (filter.matchesCollection(name)) {
-                    resolvedNames.add(name);
-                } else {
-                    unselectedIdentities.put(name, identity);
-                }
+            if (identity != null) {
+                classifyName(name, identity);
+                renamedCollections.putAll(
+                        name, Sets.difference(getOtherSelectedNames(name, identity), reportedNames.get(name)));
+            }
+            List<DocumentChange> changes = changesByName.get(name);
+            if (needsFullComparison(name, identities)) {
+                comparedDocuments.putAll(name, listDocuments(changes));
+            } else if (hasUnselectedIdentity(name)) {
+                comparedDocuments.putAll(name, findUpdatesWithoutInsert(changes));
             }
         }
-        for (DocumentChange change : changesWithoutInsert) {
-            Bytes document = change.document();
-            String name = change.collection();
-            if (document != null && hasUnselectedIdentity(name) && !reportedNames.contains(name)) {
-                comparedDocuments.put(name, document);
-            }
+        if (hasLostSelectedName) {
+            watchNewNames(identities);
         }
         if (!comparedDocuments.isEmpty()) {
-            renamedCollections.putAll(findCollectionsWithWrites(comparedDocuments, identities));
+            findCollectionsWithWrites(comparedDocuments, identities).forEach((name, collection) -> {
+                if (!name.equals(collection)
+                        && !(hasUnselectedIdentity(name) && reportedNames.containsEntry(name, collection))) {
+                    renamedCollections.put(name, collection);
+                }
+            });
         }
-        reportedNames.addAll(Sets.filter(renamedCollections.keySet(), this::hasUnselectedIdentity));
+        reportedNames.putAll(renamedCollections);
         return renamedCollections;
+    }
+
+    private void classifyName(String name, String identity) {
+        if (renamedIdentities.containsKey(name) || unselectedIdentities.containsKey(name)) {
+            return;
+        }
+        if (!getOtherSelectedNames(name, identity).isEmpty() || (hasLostSelectedName && !identity.isEmpty())) {
+            renamedIdentities.put(name, identity);
+        } else if (filter.matchesCollection(name)) {
+            resolvedNames.add(name);
+        } else {
+            unselectedIdentities.put(name, identity);
+        }
+    }
+
+    private Set<String> getOtherSelectedNames(String name, String identity) {
+        return Sets.difference(selectedNames.get(identity), Set.of(name));
+    }
+
+    /** Returns whether {@code name} is unresolved, and is absent from {@code identities} or denotes a renamed selected collection. */
+    private boolean needsFullComparison(String name, Map<String, String> identities) {
+        String identity = identities.get(name);
+        return !resolvedNames.contains(name)
+                && (identity == null || !getOtherSelectedNames(name, identity).isEmpty());
     }
 
     /** Returns whether {@code name} denotes a new collection that no listing has shown under a selected name. */
@@ -262,64 +292,86 @@ final class RenameDetector {
         return unselectedIdentities.containsKey(name) || (identity != null && !selectedNames.containsKey(identity));
     }
 
-    /** Suspects each new name except {@code writtenNames}, because a collection can get a second name after its writes. */
-    private void watchNewNames(Map<String, String> identities, Set<String> writtenNames) {
+    /** Suspects each new name, because a collection can get a second name after its writes. */
+    private void watchNewNames(Map<String, String> identities) {
         identities.forEach((name, identity) -> {
-            if (!identity.isEmpty()
-                    && !writtenNames.contains(name)
-                    && !resolvedNames.contains(name)
-                    && !unselectedIdentities.containsKey(name)) {
+            if (!identity.isEmpty() && !resolvedNames.contains(name) && !unselectedIdentities.containsKey(name)) {
                 renamedIdentities.put(name, identity);
             }
         });
     }
 
-    /** Returns the updates and deletes under unresolved names whose documents may have been inserted under another name. */
-    private List<DocumentChange> findChangesWithoutInsert(List<ChangeEvent> events) {
-        List<DocumentChange> changes = new ArrayList<>();
+    /** Returns the updated documents of {@code changes} that may have been inserted under another name. */
+    private List<Bytes> findUpdatesWithoutInsert(List<DocumentChange> changes) {
+        List<Bytes> documents = new ArrayList<>();
+        for (DocumentChange change : changes) {
+            long hash = change.key().bytes().computeHash() + change.collection().hashCode();
+            Bytes document = change.document();
+            if (change.isInsert()) {
+                insertedKeyHashes.add(hash);
+                if (insertedKeyHashes.size() > MAX_INSERTED_KEY_COUNT) {
+                    insertedKeyHashes.remove(insertedKeyHashes.iterator().next());
+                }
+            } else if (document == null) {
+                insertedKeyHashes.remove(hash);
+            } else if (!insertedKeyHashes.contains(hash)) {
+                documents.add(document);
+            }
+        }
+        return documents;
+    }
+
+    /**
+     * Returns the other selected collections that lack the key of each delete under an unresolved name. An earlier insert under that
+     * name exempts no delete, because an update or a scan between two renames can have replicated the key.
+     */
+    private Multimap<DocumentChange, String> findPossibleDeletes(
+            List<ChangeEvent> events, Map<String, String> identities) {
+        Set<String> collections = Set.copyOf(Sets.filter(identities.keySet(), filter::matchesCollection));
+        // Takes the deletes of all names round-robin, so that one name cannot use up the limit.
+        Multiset<String> deleteCounts = HashMultiset.create();
+        ListMultimap<Integer, DocumentChange> deletesByOrdinal =
+                MultimapBuilder.treeKeys().arrayListValues().build();
         for (ChangeEvent event : events) {
-            if (event instanceof DocumentChange change && !resolvedNames.contains(change.collection())) {
-                long hash =
-                        change.key().bytes().computeHash() + change.collection().hashCode();
-                if (change.isInsert()) {
-                    insertedKeyHashes.add(hash);
-                    if (insertedKeyHashes.size() > MAX_INSERTED_KEY_COUNT) {
-                        insertedKeyHashes.remove(insertedKeyHashes.iterator().next());
-                    }
-                } else if (!insertedKeyHashes.contains(hash)) {
-                    changes.add(change);
-                } else if (change.document() == null) {
-                    insertedKeyHashes.remove(hash);
+            if (event instanceof DocumentChange change && change.document() == null) {
+                String name = change.collection();
+                if (needsFullComparison(name, identities)
+                        || (hasUnselectedIdentity(name) && !examinedNames.contains(name))) {
+                    deletesByOrdinal.put(deleteCounts.add(name, 1), change);
                 }
             }
         }
-        return changes;
-    }
-
-    /** Returns the selected collections that lack the key of each delete whose collection the listing does not show. */
-    private Multimap<DocumentChange, String> findPossibleDeletes(
-            List<DocumentChange> changes, Map<String, String> identities) {
-        Set<String> collections = Set.copyOf(Sets.filter(identities.keySet(), filter::matchesCollection));
-        List<DocumentChange> deletes = changes.stream()
-                .filter(change -> change.document() == null
-                        && (!identities.containsKey(change.collection())
-                                || (hasUnselectedIdentity(change.collection())
-                                        && !examinedNames.contains(change.collection()))))
+        Set<DocumentChange> deletes = deletesByOrdinal.values().stream()
                 .limit(MAX_POSSIBLE_DELETE_COUNT / Math.max(1, collections.size()))
-                .toList();
+                .collect(Collectors.toSet());
         Multimap<DocumentChange, String> found = HashMultimap.create();
         if (!deletes.isEmpty()) {
-            Multimap<DocumentKey, String> missing =
-                    database.findMissingKeys(collections, Set.copyOf(Lists.transform(deletes, DocumentChange::key)));
-            deletes.forEach(delete -> found.putAll(delete, missing.get(delete.key())));
+            Multimap<DocumentKey, String> missing = database.findMissingKeys(
+                    collections, deletes.stream().map(DocumentChange::key).collect(Collectors.toSet()));
+            // A later delete in a collection proves that it still had the key, unless an insert lies between the two.
+            SetMultimap<DocumentKey, String> laterDeletes = HashMultimap.create();
+            for (ChangeEvent event : Lists.reverse(events)) {
+                if (event instanceof DocumentChange change && change.isInsert()) {
+                    laterDeletes.removeAll(change.key());
+                } else if (event instanceof DocumentChange change && change.document() == null) {
+                    laterDeletes.put(change.key(), change.collection());
+                    if (deletes.contains(change)) {
+                        found.putAll(
+                                change,
+                                Sets.difference(Set.copyOf(missing.get(change.key())), laterDeletes.get(change.key())));
+                    }
+                }
+            }
         }
         return found;
     }
 
-    private static List<Bytes> listLastVersions(List<DocumentChange> changes) {
-        Map<DocumentKey, Bytes> lastVersions = new LinkedHashMap<>();
-        changes.forEach(change -> lastVersions.compute(change.key(), (key, earlier) -> change.document()));
-        return List.copyOf(lastVersions.values());
+    /** Returns every version, because two writes with one name and key can belong to different collections. */
+    private static List<Bytes> listDocuments(List<DocumentChange> changes) {
+        return changes.stream()
+                .map(DocumentChange::document)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Searches for the documents of all names at once, so that the query count does not grow with the number of names. */

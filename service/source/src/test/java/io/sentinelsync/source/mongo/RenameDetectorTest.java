@@ -13,6 +13,7 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -190,8 +191,9 @@ class RenameDetectorTest implements RenameDetector.Database {
                 .containsExactly(DocumentChange.createPossibleDelete("orders", delete.key()), SENTINEL);
     }
 
+    /** A scan between two renames can have replicated the inserted key. */
     @Test
-    void ignoresDeletesOfKeysThatWereInsertedUnderThatNameOrStillExist() {
+    void reportsDeleteOfKeyThatWasInsertedUnderThatNameButNotOfKeyThatStillExists() {
         DocumentChange insert = createInsert("scratch", 1);
         DocumentChange kept = createWrite("orders", 2, 1);
         storedDocuments.put("orders", kept.document());
@@ -200,7 +202,7 @@ class RenameDetectorTest implements RenameDetector.Database {
         assertThat(detector.resolveEvents(List.of(
                         new DocumentChange("scratch", insert.key(), null),
                         new DocumentChange("scratch", kept.key(), null))))
-                .isEmpty();
+                .containsExactly(DocumentChange.createPossibleDelete("orders", insert.key()));
     }
 
     @ParameterizedTest
@@ -283,7 +285,6 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
-    @ExpectedToFail(value = "A reused name is reported for one collection only.", withExceptions = AssertionError.class)
     void reportsSecondCollectionUnderReusedName() {
         identities.put("items", "third");
         var widerDetector =
@@ -299,9 +300,6 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The insert of an unreported rename stays remembered.",
-            withExceptions = AssertionError.class)
     void reportsDeleteOfKeyThatWasUpdatedAfterEarlierRename() {
         DocumentChange insert = createInsert("temporary", 1);
         DocumentChange update = createWrite("orders", 1, 2);
@@ -325,6 +323,55 @@ class RenameDetectorTest implements RenameDetector.Database {
 
         assertThat(detector.resolveEvents(List.of(new DocumentChange("queue", insert.key(), null))))
                 .isEmpty();
+    }
+
+    @Test
+    void reportsBothCollectionsThatWroteOneKeyUnderOneName() {
+        DocumentChange orderUpdate = createWrite("temporary", 1, 2);
+        DocumentChange partUpdate = createWrite("temporary", 1, 3);
+        identities.put("parts", "third");
+        storedDocuments.put("orders", orderUpdate.document());
+        storedDocuments.put("parts", partUpdate.document());
+
+        assertThat(listReportedCollections(orderUpdate, partUpdate)).containsExactly("orders", "parts");
+    }
+
+    @Test
+    void reportsWriteUnderNameThatAnotherSelectedCollectionHasNow() {
+        identities.put("parts", "third");
+        detector.resolveEvents(List.of(createInsert("parts", 1)));
+        identities.put("temporary", identities.remove("parts"));
+        DocumentChange insert = createInsert("temporary", 2);
+        storedDocuments.put("orders", insert.document());
+
+        assertThat(listReportedCollections(insert)).containsExactly("orders", "parts");
+    }
+
+    @Test
+    void reportsDeleteAfterAnotherNameHasExceededLimitOfPossibleDeletes() {
+        var delete = new DocumentChange("renamed", DocumentKey.fromBsonValue(new BsonInt32(1)), null);
+        List<ChangeEvent> events = new ArrayList<>(Collections.nCopies(
+                100_000, new DocumentChange("scratch", DocumentKey.fromBsonValue(new BsonInt32(2)), null)));
+        events.add(delete);
+        storedDocuments.put("orders", createWrite("orders", 2, 1).document());
+
+        assertThat(detector.resolveEvents(events))
+                .containsExactly(DocumentChange.createPossibleDelete("orders", delete.key()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void omitsPossibleDeleteBeforeDeleteInSelectedCollectionUnlessKeyIsReinserted(boolean isReinserted) {
+        DocumentKey key = createInsert("queue", 1).key();
+
+        List<ChangeEvent> events = detector.resolveEvents(List.of(
+                new DocumentChange("queue", key, null),
+                SENTINEL,
+                createInsert("queue", isReinserted ? 1 : 2),
+                new DocumentChange("orders", key, null)));
+
+        assertThat(events.contains(DocumentChange.createPossibleDelete("orders", key)))
+                .isEqualTo(isReinserted);
     }
 
     @Test
