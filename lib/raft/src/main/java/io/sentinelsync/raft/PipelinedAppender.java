@@ -310,10 +310,15 @@ final class PipelinedAppender extends LogAppenderBase {
             return;
         }
         lastHeartbeatNanos = System.nanoTime();
-        EntryId matched = mode == Mode.STREAMING ? member.findEntryId(getMatchIndex()) : null;
+        // A full follower refuses every probe, so only heartbeats tell it which of its entries are committed.
+        boolean sendsCommitIndex = mode == Mode.STREAMING || (mode == Mode.PROBING && health.isDiskFull());
+        EntryId matched = sendsCommitIndex ? member.findEntryId(getMatchIndex()) : null;
         sendRequest(RaftProtocol.HEARTBEAT, matched == null ? EntryId.NONE : matched, List.of(), reply -> {
             if (reply != null && reply.getResult() == AppendResult.INCONSISTENCY) {
-                restartProbing(reply.getNextIndex());
+                // A snapshot can have started since the heartbeat. Probing restarts at its end.
+                if (mode != Mode.SNAPSHOTTING) {
+                    restartProbing(reply.getNextIndex());
+                }
             } else if (reply != null && isJoining()) {
                 getLeaderState().onFollowerSuccessAppendEntries(getFollower());
             }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +107,41 @@ class FullFollowerTest {
             RatisLog leader = (RatisLog) group.getNode(1).log();
             await().atMost(TestGroup.TIMEOUT).ignoreExceptions().until(() -> hasFullFollower(leader));
             assertThat(leader.confirmLeadership()).failsWithin(TestGroup.TIMEOUT);
+        }
+    }
+
+    @Test
+    void followerThatRefusesEntriesLearnsCommitIndex() throws IOException {
+        try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
+            // An election resets the match index of the follower, so the whole scenario is repeated after one.
+            await().atMost(TestGroup.TIMEOUT.multipliedBy(2)).until(() -> {
+                TestGroup.Node follower = group.getNode(0);
+                follower.state().hasDiskSpace = true;
+                group.callLeader(log -> log.transferLeadership(new NodeId("n1")));
+                group.awaitConvergence();
+                RatisLog leader = (RatisLog) group.getNode(1).log();
+                EntryId previous = leader.getRunningMember().getLastEntry();
+                long acceptedIndex = previous.index() + 1;
+                BooleanSupplier isDeposed = () -> !leader.isLeader()
+                        || leader.getRunningMember().getLastEntry().term() != previous.term();
+                network.dropsRequestSilently = request -> request instanceof RaftProtocol.AppendRequest append
+                        && append.header().receiver().equals(new NodeId("n0"))
+                        && !append.durable();
+
+                group.commitEntries(1, 100);
+                await().atMost(TestGroup.TIMEOUT)
+                        .until(() -> isDeposed.getAsBoolean()
+                                || leader.getRunningMember().getAppenders().stream()
+                                        .allMatch(appender -> appender.getMatchIndex() >= acceptedIndex));
+                follower.state().hasDiskSpace = false;
+                group.commitEntries(1, 100);
+                await().atMost(TestGroup.TIMEOUT).until(() -> isDeposed.getAsBoolean() || hasFullFollower(leader));
+                network.dropsRequestSilently = request -> false;
+
+                await().atMost(TestGroup.TIMEOUT)
+                        .until(() -> isDeposed.getAsBoolean() || follower.log().getAppliedIndex() >= acceptedIndex);
+                return !isDeposed.getAsBoolean();
+            });
         }
     }
 
