@@ -8,4 +8,6 @@
 - **Tests.** `MigrationPlannerTest.sealsAbortedCandidateWithoutUsersWhileActiveStreamIsNotCurrent` and `endsMigrationOfTwoBlockedStreamsOnlyOnCommand` failed without the fix.
 - **Below half of the reserve,** most members refused the entry that seals the stream, so nothing was deleted. A member now accepts the entries of a stream whose seal
   is requested, up to a quarter of its free space above 2 MiB. `FullDiskMigrationIT` failed without that. A member that lacks more, or needs a Raft snapshot, still refuses.
-- **Cost.** The bound can exceed the stalled survivor's last checkpoint. Connecting clients then wait until it publishes.
+- **After a restart or an election in that state,** no leader became ready, so none reported `DISK_FULL` and the seal was never requested. The coordinator now asks the members of a stream
+  without a leader for their disk state, and applies the leader's rule if a majority answers. `LeaderlessFullDiskMigrationIT` failed without that.
+- **Cost.** The bound can exceed the stalled survivor's last checkpoint. Connecting clients then wait until it publishes. A survivor without a leader serves nobody until the deletion has freed enough space.

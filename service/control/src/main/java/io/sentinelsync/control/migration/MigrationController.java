@@ -183,13 +183,17 @@ public final class MigrationController implements AutoCloseable {
         if (!isMigrating || isLost) {
             return new StreamHealth(false, false, isLost, OptionalLong.empty());
         }
-        StreamStatus status =
-                new ReplicatorClient(cluster).getStatus(stream.id()).join();
+        var replicator = new ReplicatorClient(cluster);
+        StreamStatus status = replicator.getStatus(stream.id()).join();
+        boolean isBlocked =
+                (status.state() == StreamState.STALLED && BLOCKING_REASON_CODES.contains(status.reasonCode()))
+                        || (status.leader() == null
+                                && replicator.lacksDiskSpace(stream.id()).join());
         return new StreamHealth(
                 status.state() == StreamState.STREAMING
                         && status.checkpointId() > 0
                         && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS,
-                status.state() == StreamState.STALLED && BLOCKING_REASON_CODES.contains(status.reasonCode()),
+                isBlocked,
                 false,
                 OptionalLong.empty());
     }

@@ -32,6 +32,12 @@ final class DiskGuard {
         quotaBytes = context.settings().diskQuotaBytes();
     }
 
+    /** {@code memberCount} includes a member that is joining, so half of an even count is not yet a stall. */
+    static boolean lacksMajorityWithSpace(List<MemberProbe> answers, int memberCount) {
+        long lowCount = answers.stream().filter(MemberProbe::isDiskLow).count();
+        return lowCount > 0 && 2 * (answers.size() - lowCount) < memberCount;
+    }
+
     void probeMembers() {
         if (runningProbe.isDone()) {
             runningProbe = ReplicatorRpc.callMembers(cluster, streamId, ReplicatorRpc.PROBE_MEMBER, probe -> false)
@@ -49,9 +55,7 @@ final class DiskGuard {
                 .sorted()
                 .toList();
         int memberCount = ReplicatorRpc.listMembers(cluster, streamId).size();
-        // The member count includes one that is joining, so half of an even count is not yet a stall.
-        boolean lacksMajority = !lowNodes.isEmpty() && 2 * (answers.size() - lowNodes.size()) < memberCount;
-        if (lacksMajority || diskBudget.isExhausted()) {
+        if (lacksMajorityWithSpace(answers, memberCount) || diskBudget.isExhausted()) {
             return Reason.of(ReplicatorError.DISK_FULL, """
                     The disks of nodes=%s are nearly full, so the stream has stopped reading the source and clients stay \
                     at the last checkpoint. It resumes by itself. Remedy: free or enlarge those disks.\

@@ -39,6 +39,17 @@ public final class ReplicatorClient {
     }
 
     /**
+     * Returns whether a majority of the stream's members answers, but too few of them have disk space. A leader would report
+     * DISK_FULL, but full followers can keep it from becoming ready. Never fails.
+     */
+    public CompletableFuture<Boolean> lacksDiskSpace(StreamId streamId) {
+        int memberCount = ReplicatorRpc.listMembers(cluster, streamId).size();
+        return ReplicatorRpc.callMembers(cluster, streamId, ReplicatorRpc.PROBE_MEMBER, probe -> false)
+                .thenApply(answers ->
+                        2 * answers.size() > memberCount && DiskGuard.lacksMajorityWithSpace(answers, memberCount));
+    }
+
+    /**
      * Starts a re-snapshot, or restarts an incomplete snapshot, and completes when that is logged. Fails with
      * STREAM_UNAVAILABLE or STREAM_RETIRED.
      */

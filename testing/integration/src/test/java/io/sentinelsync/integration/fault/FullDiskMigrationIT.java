@@ -40,6 +40,13 @@ class FullDiskMigrationIT extends FaultClusterFixture {
         Optional.ofNullable(disks).ifPresent(SmallDisks::close);
     }
 
+    /** Leaves no majority of the nodes with disk space. */
+    void stallStreams(SmallDisks nodeDisks) {
+        for (int index = 0; index < NODE_COUNT; index++) {
+            nodeDisks.fillDisk(index, 8 << 20);
+        }
+    }
+
     @Test
     void deletesAbortedCandidateWithLessThanHalfOfReserveFree() {
         cluster.getAdmin()
@@ -54,9 +61,7 @@ class FullDiskMigrationIT extends FaultClusterFixture {
                                 .findValue("candidatePermille")
                                 .asInt()
                         == 500);
-        for (int index = 0; index < NODE_COUNT; index++) {
-            disks.fillDisk(index, 8 << 20);
-        }
+        stallStreams(disks);
         // The members sample their free space periodically.
         await().atMost(TIMEOUT)
                 .during(Duration.ofSeconds(3))
