@@ -59,7 +59,7 @@ An independent model reviewer read each removed or altered line of the tests, fa
 | `SpoolCoverageTest` | Eased: 5 s more before the crash avoid [an open bug](bug-spools-purge-unreported-position.md). The earlier timing is restored as an expected failure |
 | `MetadataMajorityLossTest` | The case without another gateway had been replaced. It is restored, and passes |
 | `IngestIT` | The wait for a bump is as strict, but left [a race](bug-test-truncates-before-first-fetch.md) in the test |
-| `ReplicatedLogTest` | It now checks the exact applied sequence, also across a forced election. It accepts up to nine elections, so it no longer detects one that the pipeline causes. Not restored, because load causes them too |
+| `ReplicatedLogTest` | It now checks the exact applied sequence, also across a forced election. It accepts up to nine elections, so it no longer detects one that the pipeline causes. Restored in `PipelineTermTest`, which has the earlier assertions. It accepts no election with a failure timeout of 5 s. With the default timeout, which load can exceed, one of ten new groups must commit the whole pipeline in one term |
 | `StreamLogFaultTest` | As strict. It uses another cluster only after the checker has reported another violation |
 | `BucketPositions`, `LineParser` | Changed with the behavior. They accept only the two names of origin markers, with MOVE operations and a valid checksum, and refuse an obsolete one |
 | `ModelSyncClient` | Changed with the behavior. A client with rows may lack a write checkpoint only if it connected with an `unconfirmed` marker |

@@ -1,0 +1,96 @@
+package io.sentinelsync.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A pipeline of 1000 appends must not end its leader's term. {@link ReplicatedLogTest} checks the order across elections. */
+@Execution(ExecutionMode.CONCURRENT)
+class PipelineTermTest {
+    @TempDir
+    Path directory;
+
+    /** Runs one pipeline in the directory {@code arguments[0]}, with a failure timeout that the machine's load does not reach. */
+    public static void main(String[] arguments) throws IOException {
+        FailureTimeouts.applySetting(FailureTimeouts.MAX_SETTING);
+        assertThat(commitPipeline(Path.of(arguments[0])))
+                .as("one leader committed every entry")
+                .isTrue();
+        System.exit(0);
+    }
+
+    /** Uses a child JVM, because the failure timeout applies to a whole process. */
+    @Test
+    void keepsLeaderWithMaxFailureTimeout() throws IOException, InterruptedException {
+        Path outputFile = directory.resolve("output.log");
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx512m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        PipelineTermTest.class.getName(),
+                        directory.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile())
+                .start();
+        try {
+            boolean hasExited = process.waitFor(3 * TestGroup.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            assertThat(hasExited && process.exitValue() == 0)
+                    .as("output=%s", Files.readString(outputFile))
+                    .isTrue();
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Load can cause an election in some of the groups. A pipeline that delays the heartbeats causes one in each. */
+    @Test
+    void keepsLeaderWithDefaultFailureTimeout() throws IOException {
+        for (int attemptCount = 1; !commitPipeline(directory.resolve("group" + attemptCount)); attemptCount++) {
+            assertThat(attemptCount)
+                    .as("pipelines that an election interrupted")
+                    .isLessThan(10);
+        }
+    }
+
+    /** Returns false if the first leader of a new group loses its leadership before it has committed every entry. */
+    private static boolean commitPipeline(Path groupDirectory) throws IOException {
+        try (var group = new TestGroup(groupDirectory, 3)) {
+            List<Bytes> entries = IntStream.range(0, 1000)
+                    .mapToObj(seed -> TestGroup.createEntry(-seed, seed % 100 == 0 ? 400_000 : 100))
+                    .toList();
+            TestGroup.Node leader = group.getNode(group.awaitLeader());
+            leader.state().purgeHold = 0;
+            ReplicatedLog log = leader.log();
+            List<CompletableFuture<Bytes>> results =
+                    entries.stream().map(log::append).toList();
+            try {
+                for (int index = 0; index < entries.size(); index++) {
+                    long logIndex = Long.parseLong(results.get(index).join().toUtf8());
+                    assertThat(log.readEntry(logIndex)).isEqualTo(entries.get(index));
+                    group.acknowledgedHashes.add(entries.get(index).computeHash());
+                }
+                assertThat(log.readEntry(log.commitNoOp().join())).isNull();
+            } catch (CompletionException e) {
+                assertThat(e).matches(failure -> ServiceException.hasCode(failure, RaftError.NOT_LEADER));
+                return false;
+            }
+            group.awaitConvergence();
+            return true;
+        }
+    }
+}
