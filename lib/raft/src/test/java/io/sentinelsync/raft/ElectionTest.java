@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Elections in which one member has a slow disk or cannot win. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -61,6 +62,7 @@ class ElectionTest {
     }
 
     @Test
+    @ResourceLock("SegmentedRaftLogWorker.runWorker") // Ratis keeps one injection for each name in a JVM.
     void leaderWhoseFirstEntryIsNeverSyncedStepsDown() throws IOException {
         try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {
             group.awaitConvergence();

@@ -21,6 +21,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -147,6 +148,7 @@ class RatisInternalsTest {
 
     /** Ratis drops the entries that are queued for the disk when it closes, so they must not count. */
     @Test
+    @ResourceLock("SegmentedRaftLogWorker.runWorker") // Ratis keeps one injection for each name in a JVM.
     void wipedMemberIsCaughtUpOnlyOnceItsLogIsSynced() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             group.awaitConvergence();
