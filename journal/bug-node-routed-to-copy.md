@@ -11,3 +11,4 @@
 - **Tests.** `MarkerVotesTest`; `ProvisionalSpoolTest.servesProvisionalSegmentsOnlyOnceTheirConnectionIsVerified`; `SentinelServiceTest.writesNoStampToCopyAfterReconnection` and the five after it.
 - **Cost.** A marker's write, a round trip and a deletion per node at each start and failover of the source. After either, a node serves no stream from the source until
   most replicators, or a verified one, reach the source too. Needs feature level 5. A copy that most replicators reach cannot be detected.
+  `SentinelServiceTest.writesNoStampToCopyThatAllNodesReach` is expected to fail.

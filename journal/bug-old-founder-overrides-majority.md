@@ -19,3 +19,4 @@ In a cluster of two nodes, the intact one waits until the founder is restarted w
 
 **What no fix can prevent.** While the founder is cut off, it has the same disk and receives the same messages as a restored cluster of one node that never grew.
 So it serves its old rules, and a deployment made on it is lost when the majority reaches it.
+`RestartTest.founderLeadsOnlyWithLatestCommittedConfiguration` is expected to fail.

@@ -9,3 +9,4 @@
 - **Test.** `LargeRowTest.freesTheLargeShareOnlyFromClientsThatHoldItAndHaveNoBufferedData` failed without the fix. `PeerBufferEstimatorTest` covers the bounds.
 - **Cost.** A client that stops reading in mid-download, but keeps its connection, can delay other large rows on its node for 120 s instead of 15 s. The shipped HAProxy closes it after 60 s.
 - **Not changed.** While the whole budget is exhausted, all clients wait, so the timeout stays 2 s.
+  `LargeRowTest.keepsClientBehindProxyWhileTheBudgetIsExhausted` is expected to fail.

@@ -8,3 +8,4 @@
 - **Why the rest is not.** After an edit in place, the oplog, the tokens, the sentinel and the catalog equal those after an ordinary restart of `mongod`. Only the documents
   differ, so only a scan of all of them can tell the two apart, and P3 would require it before the first answer after every restart of any member: hours for 2 TB.
 - **Remedy.** Restore `_sentinel_sync` with the data, or run `stream resnapshot`. `verify` shows the differences.
+- **Test.** `UndetectableViolationTest.answersAfterOmittedEvent` changes a document without an event, and is expected to fail.

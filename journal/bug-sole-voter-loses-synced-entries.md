@@ -16,3 +16,4 @@
 
 Both leave a log, a state and a copy that end at or before N - 1, and there is no other node to ask. The node must start after A, so it starts after B.
 The same holds if the whole disk returns to an earlier time. Storing the copy before the confirmation would only move the problem to the loss of both writes.
+`TruncatedMetadataLogTest.soleVoterRefusesDiskWhoseLogStateAndCopyLackConfirmedEntry` is expected to fail.

@@ -7,3 +7,4 @@
   that has neither the metadata nor the lost cluster's sentinel starts from the higher one.
 - **Tests.** `SourceOwnershipTest.staysAboveLostClusterWhoseNodeClockWasFarAhead`, with ten years, and `usesHigherClockWhenMetadataAndSentinelAreLost`.
 - **Cost.** None. If both clocks are ahead, or one is ahead at such a restore, only the clients know the counter after a further loss, and they are not trusted.
+- **Limit.** After a restore of the nodes and the source, a clock that is behind lowers the checkpoints too. `movesAboveLostHistoryWhileClocksAreBehind` is expected to fail.

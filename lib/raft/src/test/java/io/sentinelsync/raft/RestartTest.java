@@ -21,6 +21,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The restart rule (I9) with real disks. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -175,6 +176,19 @@ class RestartTest {
             // One returning member is no majority, so neither log is replaced.
             assertThat(group.getNode(0).log().getMembers()).hasSize(1);
             assertThat(group.getNode(1).log().getMembers()).hasSize(3);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The disk equals that of a group that never grew; see journal/bug-old-founder-overrides-majority.md",
+            withExceptions = AssertionError.class)
+    void founderLeadsOnlyWithLatestCommittedConfiguration() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            resumeFounderFromBeforeGrowth(group);
+
+            assertThat(group.getNode(0).log().getMembers()).hasSize(3);
         }
     }
 

@@ -3,6 +3,7 @@ package io.sentinelsync.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import java.net.InetAddress;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LargeRowTest {
@@ -70,6 +72,28 @@ class LargeRowTest {
                 assertThat(socket.getInputStream().readNBytes(stepBytes).length).isEqualTo(stepBytes);
                 MILLISECONDS.sleep(60);
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A proxy's zero window looks like a stall; see journal/bug-readers-behind-proxy-closed-as-stalled.md",
+            withExceptions = AssertionError.class)
+    void keepsClientBehindProxyWhileTheBudgetIsExhausted() throws Exception {
+        try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
+            gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
+            Socket proxySocket = openSocket(gateway, "ana");
+            int burstBytes = 2 << 20;
+            proxySocket.getInputStream().skipNBytes(burstBytes);
+
+            // The proxy's client needs 32 s to read burstBytes at 64 KiB/s. A disconnection releases the buffered row.
+            for (int second = 0; second < 32 && gateway.service.getStatistics().bufferedBytes() > 0; second++) {
+                MILLISECONDS.sleep(1000);
+            }
+
+            assertThatCode(() -> proxySocket.getInputStream().skipNBytes(ROW_BYTES - burstBytes))
+                    .doesNotThrowAnyException();
         }
     }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three of seven nodes are down. They are a majority of the metadata's five voters, and the stream has all its members. */
 class MetadataMajorityLossTest {
@@ -77,6 +78,37 @@ class MetadataMajorityLossTest {
         gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
 
         assertThat(streamEnd).failsWithin(GatewayFixture.TIMEOUT).withThrowableOfType(TimeoutException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A stream that is down looks like a partition; see journal/bug-metadata-outage-evicts-all-clients.md",
+            withExceptions = AssertionError.class)
+    void keepsConnectedClientWhileStreamIsDown() {
+        Future<?> streamEnd = readUntilStreamEnd();
+
+        gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
+        gateway.cluster.setFeedsLive(false);
+
+        assertThat(streamEnd)
+                .failsWithin(GatewayFixture.TIMEOUT.multipliedBy(6))
+                .withThrowableOfType(TimeoutException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nodes that are down look like a partition; see journal/bug-metadata-outage-evicts-all-clients.md",
+            withExceptions = AssertionError.class)
+    void keepsClientOfRunningStreamWhileMostNodesAreDown() {
+        Future<?> streamEnd = readUntilStreamEnd();
+
+        gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
+        gateway.unreachableNodes.add(new NodeId("node-4"));
+
+        assertThat(streamEnd)
+                .failsWithin(GatewayFixture.TIMEOUT.multipliedBy(6))
+                .withThrowableOfType(TimeoutException.class);
     }
 
     @Test

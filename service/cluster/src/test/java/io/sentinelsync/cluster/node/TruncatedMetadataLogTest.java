@@ -13,8 +13,37 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TruncatedMetadataLogTest {
+    @Test
+    @ExpectedToFail(
+            value = "No file shows the lost entry; see journal/bug-sole-voter-loses-synced-entries.md",
+            withExceptions = AssertionError.class)
+    void soleVoterRefusesDiskWhoseLogStateAndCopyLackConfirmedEntry(@TempDir Path directory) throws IOException {
+        var streamId = new StreamId(1);
+        try (var cluster = TestCluster.start(directory, 1)) {
+            Path dataDirectory = cluster.getDataDirectory(0);
+            Path backup = directory.resolve("backup");
+            cluster.stopNodes(0);
+            for (Path path : MoreFiles.fileTraverser().breadthFirst(dataDirectory)) {
+                Files.copy(path, backup.resolve(dataDirectory.relativize(path)));
+            }
+            cluster.startNodes(0);
+            cluster.getNode(0)
+                    .getClient()
+                    .metadata()
+                    .update((view, changes) -> changes.put(
+                            StreamRecord.TABLE.getKey(streamId), new StreamRecord(streamId, "default", 1, "", false)))
+                    .join();
+            cluster.stopNodes(0);
+            Directories.deleteIfExists(dataDirectory);
+            Files.move(backup, dataDirectory);
+
+            assertThatThrownBy(() -> cluster.startNodes(0)).hasMessageContaining("but this node has applied index=");
+        }
+    }
+
     @Test
     void soleVoterRefusesLogThatEndsBeforeItsCopyUntilCopyIsDeleted(@TempDir Path directory) throws IOException {
         var streamId = new StreamId(1);

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three services with real RPC, on a sentinel and metadata in memory. */
 class SentinelServiceTest {
@@ -220,6 +221,24 @@ class SentinelServiceTest {
 
         preferredWriter.store.database = database;
         await().atMost(TIMEOUT).until(preferredWriter.service::isReady);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A majority finds the marker in the copy; see journal/bug-node-routed-to-copy.md",
+            withExceptions = AssertionError.class)
+    void writesNoStampToCopyThatAllNodesReach() {
+        confirmRequest(1);
+        FakeSentinelStore.Database copy = reconnectToCopy(nodes);
+
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> {
+            requester.service.requestCheckpoint("default", 1, 2);
+            return getWrittenNonces(copy).contains(2L)
+                    || nodes.stream()
+                            .allMatch(node -> node.service.findRefusal().isPresent());
+        });
+
+        assertThat(getWrittenNonces(copy)).doesNotContain(2L);
     }
 
     @Test

@@ -29,6 +29,7 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several clusters on one source database. */
 class SourceOwnershipTest {
@@ -189,6 +190,25 @@ class SourceOwnershipTest {
         newcomer.takeOverSource(exported, false, () -> {});
 
         assertThat(newcomer.writeBump().getCheckpointCounter()).isGreaterThan(highestCounter);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the clocks bound the lost counters; see journal/bug-wrong-clock-at-takeover.md",
+            withExceptions = AssertionError.class)
+    void movesAboveLostHistoryWhileClocksAreBehind() {
+        Bytes backup = owner.writeBump().toBytes();
+        SentinelEpoch backupEpoch = owner.getEpoch();
+        owner.updater.fenceAtClock().join();
+        long lostCounter = owner.writeBump().getCheckpointCounter();
+        database.restoreSentinel(backup);
+        var restored = new Cluster(1);
+        restored.metadata.update((metadataView, changes) -> changes.put(SentinelEpoch.KEY, backupEpoch));
+        now = now.minus(Duration.ofHours(1));
+
+        restored.updater.fenceAtClock().join();
+
+        assertThat(restored.writeBump().getCheckpointCounter()).isGreaterThan(lostCounter);
     }
 
     @Test
