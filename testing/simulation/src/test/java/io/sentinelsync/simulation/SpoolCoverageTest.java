@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one spool has learned of a stream, so the segments of the other reader omit that stream's collection. */
 class SpoolCoverageTest {
@@ -51,10 +50,6 @@ class SpoolCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "The stream's last report was that it needs no events; see journal/bug-spools-purge-unreported-position.md",
-            withExceptions = AssertionError.class)
     void reportsSingleCopyIfLeaderCrashesBeforeReportingItsFirstPosition() {
         crashLeaderAndWriteBacklog();
 
@@ -62,6 +57,21 @@ class SpoolCoverageTest {
         assertThat(status.soleCounterCount())
                 .as("soleCounterCount of %s", status)
                 .isPositive();
+    }
+
+    @Test
+    void resumesAfterRetentionIfLeaderCrashesBeforeReportingItsFirstPosition() {
+        crashLeaderAndWriteBacklog();
+        simulation.loop.runFor(ModelSource.RETENTION.multipliedBy(2));
+        for (ModelSpool spool : simulation.spools) {
+            spool.ignoresMetadata = false;
+            spool.sendMetadata();
+        }
+
+        wideStream.electLeader();
+        simulation.awaitConvergence();
+
+        assertThat(wideStream.getProgress().resnapshotCount()).isZero();
     }
 
     @Test

@@ -70,6 +70,15 @@ public final class SpoolNode implements AutoCloseable {
     /** The catch-up after a start has ended once the spool has been current at this many consecutive syncs. */
     private static final int CURRENT_SYNC_COUNT = 3;
 
+    /**
+     * A stream can commit a position after it has reported that it needs no events, so that report expires. The timeout is
+     * shorter than the 30 s for which the spool keeps every segment.
+     */
+    private static final long EMPTY_REPORT_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    /** {@code counter} is {@link Long#MAX_VALUE} if the stream needs no events. */
+    private record PositionReport(long counter, long receivedAtNanos) {}
+
     private final NodeId nodeId;
     private final Spool spool;
     private final IngestEnvironment environment;
@@ -78,7 +87,7 @@ public final class SpoolNode implements AutoCloseable {
     private final SpoolServer server;
     private final SegmentCopier copier;
     private final SourceReader reader;
-    private final Map<StreamId, Long> streamCounters = new ConcurrentHashMap<>();
+    private final Map<StreamId, PositionReport> positionReports = new ConcurrentHashMap<>();
     private volatile Map<StreamId, StreamFilter> streamFilters;
     private volatile @Nullable String diskProblem;
     private volatile SpoolStatus status;
@@ -153,7 +162,7 @@ public final class SpoolNode implements AutoCloseable {
     /** Sets the streams for which the spool reads and keeps events. The keys are the IDs of their rules, which requests carry. */
     public void setStreamFilters(Map<StreamId, StreamFilter> newStreamFilters) {
         streamFilters = newStreamFilters;
-        streamCounters.keySet().retainAll(listStreamIds());
+        positionReports.keySet().retainAll(listStreamIds());
         superviseReader();
     }
 
@@ -212,7 +221,7 @@ public final class SpoolNode implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> recordPosition(StreamPosition position) {
-        streamCounters.put(position.streamId(), position.counter());
+        positionReports.put(position.streamId(), new PositionReport(position.counter(), environment.getNanos()));
         return completedFuture(true);
     }
 
@@ -272,7 +281,7 @@ public final class SpoolNode implements AutoCloseable {
         HeldEvents held = spool.getHeldEvents();
         RangeSet<Long> sole = TreeRangeSet.create();
         for (StreamFilter filter : streamFilters.values()) {
-            long firstCounter = Math.min(streamCounters.getOrDefault(filter.streamId(), 0L), endCounter);
+            long firstCounter = Math.min(getStreamCounter(filter.streamId()), endCounter);
             RangeSet<Long> needed =
                     held.selectCounters(filter.collections()).subRangeSet(Range.closedOpen(firstCounter, endCounter));
             sole.addAll(peers.subtractHeldCounters(needed, filter.collections(), nodeId));
@@ -289,12 +298,19 @@ public final class SpoolNode implements AutoCloseable {
                 .toList();
     }
 
-    /** A stream that has not reported since this node started may need everything. */
+    /** A stream that has not reported since this node started, or whose report has expired, may need everything. */
+    private long getStreamCounter(StreamId streamId) {
+        PositionReport report = positionReports.get(streamId);
+        if (report == null) {
+            return 0;
+        }
+        boolean isExpired = report.counter() == Long.MAX_VALUE
+                && environment.getNanos() - report.receivedAtNanos() > EMPTY_REPORT_TIMEOUT_NANOS;
+        return isExpired ? 0 : report.counter();
+    }
+
     private long getNeededCounter() {
-        return listStreamIds().stream()
-                .mapToLong(streamId -> streamCounters.getOrDefault(streamId, 0L))
-                .min()
-                .orElse(Long.MAX_VALUE);
+        return listStreamIds().stream().mapToLong(this::getStreamCounter).min().orElse(Long.MAX_VALUE);
     }
 
     private void syncSegments() {
@@ -327,7 +343,7 @@ public final class SpoolNode implements AutoCloseable {
         RangeSet<Long> held = spool.getHeldCounters();
         List<SpoolStatus.Backlog> backlogs = new ArrayList<>();
         for (StreamId streamId : listStreamIds()) {
-            long counter = streamCounters.getOrDefault(streamId, 0L);
+            long counter = getStreamCounter(streamId);
             boolean holdsPosition = counter < lastCounter
                     ? held.encloses(Range.closedOpen(counter, lastCounter))
                     : counter == Long.MAX_VALUE || (counter == lastCounter && counter > 0);
