@@ -10,6 +10,10 @@ import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import com.mongodb.connection.ClusterConnectionMode;
+import com.mongodb.connection.ClusterDescription;
+import com.mongodb.connection.ClusterSettings;
+import com.mongodb.connection.ClusterType;
 import com.mongodb.connection.ServerDescription;
 import com.mongodb.spi.dns.DnsClient;
 import io.sentinelsync.core.Bytes;
@@ -268,8 +272,27 @@ final class SourceClients implements AutoCloseable {
         }
         return readClients.computeIfAbsent(
                 readTimeout,
-                timeout -> MongoClients.create(
-                        configureClient(timeout, READ_CLIENT_HEARTBEAT).build()));
+                timeout -> MongoClients.create(configureClient(timeout, READ_CLIENT_HEARTBEAT)
+                        .applyToClusterSettings(this::applyDiscoveredSeeds)
+                        .build()));
+    }
+
+    /** Replaces the URI's seeds, which may be down, with the members of the replica set whose primary {@link #writeClient} reaches. */
+    private void applyDiscoveredSeeds(ClusterSettings.Builder builder) {
+        MongoClient client = writeClient;
+        if (client == null
+                || requireResolved(driverSettings).getClusterSettings().getSrvHost() != null) {
+            return;
+        }
+        ClusterDescription cluster = client.getClusterDescription();
+        if (cluster.getConnectionMode() == ClusterConnectionMode.MULTIPLE
+                && cluster.getType() == ClusterType.REPLICA_SET
+                && cluster.hasWritableServer()) {
+            builder.mode(ClusterConnectionMode.MULTIPLE)
+                    .hosts(cluster.getServerDescriptions().stream()
+                            .map(ServerDescription::getAddress)
+                            .toList());
+        }
     }
 
     private MongoClientSettings.Builder configureClient(Duration readTimeout, Duration heartbeatInterval) {
