@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns raw change events into {@link ChangeEvent}s without copying or decoding their documents. Not thread-safe. */
 final class ChangeEventParser {
     private static final int MAX_CACHED_NAMES = 10_000;
+    private static final String MISSING_POST_IMAGE = "The post-image of an event was not stored or has expired";
 
     private final CollectionFilter filter;
     private final Map<Bytes, CollectionName> collectionNames = new HashMap<>();
@@ -74,8 +75,7 @@ final class ChangeEventParser {
             return null;
         }
         if (effect != Effect.DELETE && postImage == null && !isExcluded) {
-            Discontinuity missing =
-                    createDiscontinuity(event, "The post-image of an event was not stored or has expired");
+            Discontinuity missing = createDiscontinuity(event, MISSING_POST_IMAGE);
             // An event that names the sentinel's collection would mean that it was dropped or renamed.
             return collection.isSelected() ? missing : new Discontinuity(missing.reason(), List.of());
         }
@@ -83,6 +83,10 @@ final class ChangeEventParser {
         return collection.isSelected()
                 ? new DocumentChange(collection.text(), DocumentKey.fromElement(id), document, effect == Effect.INSERT)
                 : new SentinelChange(new ResumeToken(Bytes.wrap(token.toArray())), document);
+    }
+
+    static boolean isMissingPostImage(Discontinuity discontinuity) {
+        return discontinuity.reason().startsWith(MISSING_POST_IMAGE);
     }
 
     private static Effect parseEffect(BsonScanner operationType) {

@@ -171,11 +171,29 @@ final class MongoChangeCursor implements ChangeCursor {
                 events.add(event);
             }
             if (event instanceof Discontinuity discontinuity && discontinuity.endsCursor()) {
+                checkOtherMembers(events, discontinuity);
                 failure = new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, discontinuity.reason());
                 break;
             }
         }
         return events;
+    }
+
+    /**
+     * Fails transiently if {@code events} lack only post-images, and another member has yet to be tried. A member has no
+     * post-images for the writes during its initial sync, although it accepts their tokens.
+     */
+    private void checkOtherMembers(List<ChangeEvent> events, Discontinuity lastEvent) {
+        if (events.stream()
+                .anyMatch(event -> event instanceof Discontinuity discontinuity
+                        && !ChangeEventParser.isMissingPostImage(discontinuity))) {
+            return;
+        }
+        SourceException error =
+                member.translateError(new SourceException(SourceError.RESUME_TOKEN_EXPIRED, lastEvent.reason()), false);
+        if (error.getKind() == SourceException.Kind.TRANSIENT) {
+            throw error;
+        }
     }
 
     @GuardedBy("this")
