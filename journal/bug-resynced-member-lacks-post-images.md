@@ -1,0 +1,9 @@
+# The resync of a secondary made a reader discard its position
+
+- **Found by** an independent model tester.
+- **Symptom.** A secondary was resynced while a stream of a one-node cluster was paused. The spool had a gap, and the stream re-snapshotted once the oplog had passed it.
+- **Cause.** The member accepts a token from its initial sync but has no post-images for it. A sentinel event without one counted as a lost position, although the other members held it.
+- **Fix.** That event counts as a refusal of the token, so the cursor tries every other member first. A batch that also reports a drop, a rename or an invalidation is delivered as before.
+- **Test.** `MissingSentinelImageIT`.
+- **Cost.** If no member has the post-image, the re-snapshot starts after one reopen for each member.
+- **What remains.** If such a member delivers an update without a post-image in an earlier batch than the sentinel event, that collection is scanned again.
