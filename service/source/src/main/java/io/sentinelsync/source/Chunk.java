@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param documents in ascending key order; views of one reply
  * @param coveredRange the prefix of the requested range in which every matching document was returned
  * @param remainingRange the rest of the requested range, or null at its end
- * @param collectionIdentity that of the collection that was read, {@link #ABSENT_IDENTITY}, or null if the source reports renames
+ * @param collectionIdentity that of the collection that was read, {@link #ABSENT_IDENTITY}, or null if unknown
  */
 public record Chunk(
         @Nullable Bytes sentinel,

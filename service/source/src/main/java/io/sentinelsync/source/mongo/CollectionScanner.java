@@ -222,16 +222,15 @@ final class CollectionScanner {
         }
         // A collection that is renamed after the first lookup seems to have no further documents.
         String identity = getIdentity(entry);
-        if (identity != null && !identity.equals(getIdentity(catalog.findEntry(collection)))) {
+        if (!identity.equals(getIdentity(catalog.findEntry(collection)))) {
             identity = Chunk.ABSENT_IDENTITY;
         }
         return new Chunk(sentinel, parseDocuments(batch, range), range, null, identity);
     }
 
-    private @Nullable String getIdentity(Optional<Catalog.Entry> entry) {
-        return catalog.getDialect() == SourceDialect.DOCUMENTDB
-                ? entry.map(Catalog.Entry::identity).orElse(Chunk.ABSENT_IDENTITY)
-                : null;
+    /** MongoDB needs it too: a majority read on 6.0 sees an uncommitted drop or rename, which has no event if it is rolled back. */
+    private static String getIdentity(Optional<Catalog.Entry> entry) {
+        return entry.map(Catalog.Entry::identity).orElse(Chunk.ABSENT_IDENTITY);
     }
 
     /** Overrides the session's maxTimeMS, which would cover the whole cursor. Without a filter, each batch takes a bounded time. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -75,6 +76,19 @@ class CollectionScanIT extends MongoSourceFixture {
                         .map(bson -> DocumentKey.fromElement(
                                 RawBson.scanDocument(bson).seekElement("_id")))
                         .toList());
+    }
+
+    @Test
+    void distinguishesDroppedCollectionFromEmptyRange() {
+        MongoCollection<BsonDocument> orders = server.createCollection(database, "orders");
+        Supplier<String> identityReader = () -> source.readChunk(STREAM, "orders", KeyRange.ALL, new BsonDocument(), 10)
+                .collectionIdentity();
+        assertThat(identityReader.get())
+                .isEqualTo(source.listCollections(FILTER).collections().get(0).identity());
+
+        orders.drop();
+
+        assertThat(identityReader.get()).isEqualTo(Chunk.ABSENT_IDENTITY);
     }
 
     @Test
@@ -170,7 +184,7 @@ class CollectionScanIT extends MongoSourceFixture {
         assertThat(source.estimateDocumentCount("orders")).isZero();
         assertThat(source.splitKeyRanges("orders", 4)).containsExactly(KeyRange.ALL);
         assertThat(source.readChunk(STREAM, "orders", KeyRange.ALL, new BsonDocument(), 10))
-                .isEqualTo(new Chunk(sentinel, List.of(), KeyRange.ALL, null));
+                .isEqualTo(new Chunk(sentinel, List.of(), KeyRange.ALL, null, Chunk.ABSENT_IDENTITY));
     }
 
     @Test
