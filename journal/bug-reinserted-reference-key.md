@@ -1,14 +1,21 @@
-# Open: on DocumentDB, a reinserted reference key hides a `$out` from an answer
+# On DocumentDB, a reinserted reference key hid a `$out` from an answer
 
 Found by an independent model tester.
 
-**Symptom.** `$out` empties a collection, a client requests a checkpoint, and the application inserts the reference key again before the catalog check. The answered checkpoint keeps the removed rows.
-The insert's event then causes a rescan.
+**Symptom.** `$out` emptied a collection, a client requested a checkpoint, and the application inserted the reference key again before the catalog check. The answered checkpoint kept the removed rows.
 
-**Cause.** The check finds the key, and the stream answers before it has received that event.
+**Cause.** The check found the key, and the stream answered before it had received the insert's event, which reveals the truncation.
 
-**Attempt.** The case is detectable: `AnswerGate` withheld the answers of each check until a barrier that followed its reply, and the test passed. It was withdrawn because every confirmation on DocumentDB then waits twice for the
-change stream's lag. `IngestLivenessTest.addsNoDelayToThatOfLaggingReaders` failed for 4 of 10 seeds. With one node and one client on the simulator, on four cores of a shared machine, the median
-answer took 24 and 23 ms in two runs, instead of 17 and 18 ms.
+**Fix.** `AnswerGate` withholds the answers of a check until a barrier that follows its reply. The next check runs meanwhile. A reopened cursor discards the checks that no barrier
+has confirmed, as it does scans, because a restore can undo the insert that a check has read.
 
-**Test.** `UnreportedChangeTest.answersAfterOutWhoseReferenceKeyIsInsertedBeforeCheck` is expected to fail.
+A first version waited up to three times for the change stream's lag, and failed `IngestLivenessTest.addsNoDelayToThatOfLaggingReaders`. Two additions pass that test unchanged:
+
+- A check sends a barrier of its own if another is outstanding.
+- A check serves every request through the sentinel that it read first, although the stream has yet to receive them. That ends at the first event which removes a checked key or
+  fills a collection without one. A stream that has not reached the previous poll's sentinel starts a check after each poll.
+
+**Tests.** `UnreportedChangeTest.answersAfterOutWhoseReferenceKeyIsInsertedBeforeCheck` and `answersAfterOutIfRestoreUndoesInsertThatCheckHasRead` fail without the fix. The three tests after them cover the additions.
+
+**Cost.** On DocumentDB, each confirmation waits for a further bump. In the model, with readers that lag by 2 s, a single request took 2.4 to 4.3 s over 30 seeds instead of 2.0 to 2.4 s.
+No request is answered while cursors reopen at intervals shorter than the lag. MongoDB needs no checks.

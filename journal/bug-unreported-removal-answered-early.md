@@ -11,12 +11,10 @@ had removed for 7.5 s. Requests were also answered for 0.9 s after the source re
 each, its reference key. A truncation removes all keys, so one suffices if it is older than the truncation. `ReferenceKey` therefore keeps a key until an event
 removes it, and logs it for the next leader. A new collection can be the target of a rename, so answers wait for its scan. Checkpoints do not wait.
 
-The check cannot run beside the bump, because the leader learns of a request only from that bump's event.
-
 An answer can now be committed after its checkpoint. A client without buckets then had that checkpoint without a write checkpoint, and got no other until
 its data changed. The gateway now repeats the checkpoint (`AdmissionTest.repeatsCheckpointAsWriteCheckpointIfRequestIsCommittedLater`).
 
-Later fixes cover [bulk loads](bug-bulk-load-exemption-answered-early.md) and [scans](bug-out-during-scan.md). A [reinserted reference key](bug-reinserted-reference-key.md) still hides the truncation from one check.
+Later fixes cover [bulk loads](bug-bulk-load-exemption-answered-early.md), [scans](bug-out-during-scan.md) and a [reinserted reference key](bug-reinserted-reference-key.md).
 
 **Tests.** `UnreportedChangeTest`.
 

@@ -285,7 +285,11 @@ class IngestScenarioTest extends ScenarioTestBase {
         loop.runFor(Duration.ofSeconds(5));
         other.directCursorCount = 0;
 
+        // A poll that listed the drop before its event arrived would report another reason.
+        source.frozenReadState = source.getLastCommit();
         source.moveCollection(ORDERS, null, true);
+        simulation.runUntil(() -> stream.getProgress().resnapshotCount() > 0);
+        source.frozenReadState = null;
 
         assertResnapshotsOnce(ReplicatorError.CHANGE_STREAM_INVALIDATED);
         assertThat(other.getProgress().resnapshotCount()).isZero();

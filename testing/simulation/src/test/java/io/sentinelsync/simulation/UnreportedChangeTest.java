@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request follows a change for which the source has no event. Its answer must include that change (P3). */
 @ParameterizedClass(name = "seed={0}")
@@ -257,9 +256,6 @@ class UnreportedChangeTest extends ScenarioTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The check finds the key, and the answer does not wait for the event of its insert.",
-            withExceptions = AssertionError.class)
     void answersAfterOutWhoseReferenceKeyIsInsertedBeforeCheck() {
         source.maxReadLagCommits = 0;
         putParts(0, 10);
@@ -273,6 +269,70 @@ class UnreportedChangeTest extends ScenarioTestBase {
             putParts(0, 1);
             source.getLastCommit().deliveryTime = Duration.ofSeconds(2);
         };
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterOutIfRestoreUndoesInsertThatCheckHasRead() {
+        source.maxReadLagCommits = 0;
+        putParts(0, 10);
+        assertConvergesWithoutResnapshot();
+        source.beforeProbe = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
+        };
+        simulation.truncateCollection(PARTS);
+        source.beforeCheck = () -> {
+            source.beforeCheck = () -> {};
+            ModelSource.Commit backup = source.getLastCommit();
+            simulation.dropsStamps = true;
+            putParts(0, 1);
+            source.getLastCommit().deliveryTime = Duration.ofSeconds(2);
+            loop.scheduleTask(Duration.ofMillis(300), () -> {
+                source.restoreBackup(backup);
+                simulation.dropsStamps = false;
+            });
+        };
+
+        assertAnswerEqualsSource();
+
+        assertThat(source.wasRestored()).isTrue();
+    }
+
+    @Test
+    void answersRequestWithCheckThatPrecedesItsLaggingEvent() {
+        startLag();
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(5));
+        simulation.dropsStamps = true;
+
+        source.holdsCursors = false;
+
+        assertThat(loop.runUntil(() -> stream.checker.isAnswered(nonce), Duration.ofSeconds(10)))
+                .as("the request is answered without a bump after its event")
+                .isTrue();
+    }
+
+    @Test
+    void answersAfterOutBetweenLaggingDeleteAndInsertOfReferenceKey() {
+        putParts(0, 10);
+        startLag();
+        source.deleteDocument(PARTS, 0);
+        simulation.truncateCollection(PARTS);
+        putParts(0, 1);
+        loop.scheduleTask(Duration.ofSeconds(5), () -> source.holdsCursors = false);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterOutThatFollowsLaggingInsertsIntoEmptyCollection() {
+        putParts(0, 1);
+        source.deleteDocument(PARTS, 0);
+        startLag();
+        putParts(0, 10);
+        simulation.truncateCollection(PARTS);
+        loop.scheduleTask(Duration.ofSeconds(5), () -> source.holdsCursors = false);
 
         assertAnswerEqualsSource();
     }
@@ -315,6 +375,17 @@ class UnreportedChangeTest extends ScenarioTestBase {
         assertConvergesWithoutResnapshot();
 
         assertThat(checkCount).hasValue(0);
+    }
+
+    /** Holds back the events of a cursor that stays open. Probes fail, so that only checks can detect a truncation. */
+    private void startLag() {
+        source.maxReadLagCommits = 0;
+        assertConvergesWithoutResnapshot();
+        source.beforeProbe = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
+        };
+        source.advancesHeldCursors = true;
+        source.holdsCursors = true;
     }
 
     private void assertAnswerAwaitsScan() {

@@ -6,13 +6,19 @@ import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.stream.StreamState;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,12 +33,31 @@ import org.jspecify.annotations.Nullable;
  * <p>A missing reference key can be a delete that the stream has yet to apply. An update or delete of that key proves that it still
  * existed after the requests. If a barrier arrives first, the check is repeated, because the server may have lacked the
  * key's insert. The same outcome then shows a removal without an event.
+ *
+ * <p>A reference key that exists can have been inserted again since the requests. Their answers therefore wait for a barrier that follows
+ * the check, by which the stream has seen that insert.
+ *
+ * <p>A check also serves the requests that the stream has yet to receive, through the sentinel that it read first. A lagging stream therefore
+ * checks in advance, so that a request does not wait for the lag twice.
  */
 final class AnswerGate {
+    /** The reference keys that consecutive checks look up. */
+    private static final class CheckedKeys {
+        final Map<String, Bytes> indexKeys;
+
+        /** After this checkpoint counter, a truncation can remove indexed keys and none of {@code indexKeys}. */
+        long maxCounter = Long.MAX_VALUE;
+
+        CheckedKeys(Map<String, Bytes> indexKeys) {
+            this.indexKeys = Map.copyOf(indexKeys);
+        }
+    }
+
     private static final class Check {
         final long id;
         final SentinelId lowWatermark;
         final long checkpointCounter;
+        final CheckedKeys keys;
 
         /** The index key, by collection, of each reference key that neither the reply nor an event has shown. */
         final Map<String, Bytes> missingKeys;
@@ -43,16 +68,20 @@ final class AnswerGate {
         boolean hasReply;
         long replyNanos;
 
+        /** The checkpoint counter of the sentinel that the source returned before the listing and the keys. */
+        long readCounter;
+
         /** Only a poll causes the rescan, because this listing can be older than the recorded identities. */
         boolean hasReplacedCollections;
 
         long barrierIndex;
 
-        Check(long id, SentinelId lowWatermark, long checkpointCounter, Map<String, Bytes> missingKeys) {
+        Check(long id, SentinelId lowWatermark, long checkpointCounter, CheckedKeys keys) {
             this.id = id;
             this.lowWatermark = lowWatermark;
             this.checkpointCounter = checkpointCounter;
-            this.missingKeys = missingKeys;
+            this.keys = keys;
+            missingKeys = new TreeMap<>(keys.indexKeys);
         }
     }
 
@@ -67,9 +96,24 @@ final class AnswerGate {
     private final FailureStreak failures;
     private final Map<String, ReferenceKey> referenceKeys = new TreeMap<>();
 
+    /** The checks whose barriers are outstanding, oldest first. */
+    private final Deque<Check> passedChecks = new ArrayDeque<>();
+
+    /** The ID of the check whose reply each extra barrier follows, in ascending order. */
+    private final Map<Stamp.Barrier, Long> checkIdsByBarrier = new LinkedHashMap<>();
+
     /** The reference keys that the previous check missed, and that have had no event since. */
     private Map<String, Bytes> suspectedKeys = new HashMap<>();
 
+    /** The last check whose extra barrier has arrived. That barrier follows the replies of all earlier checks too. */
+    private long confirmedCheckId;
+
+    private CheckedKeys checkedKeys = new CheckedKeys(Map.of());
+
+    /** The checkpoint counter of the sentinel that the previous poll read. */
+    private long polledCounter;
+
+    private boolean isAdvanceCheckDue;
     private long lastCheckId;
     private @Nullable Check check;
 
@@ -103,20 +147,46 @@ final class AnswerGate {
         if (!document.isInsert() && check != null) {
             check.missingKeys.remove(collection, document.indexKey());
         }
+        Bytes checkedKey = checkedKeys.indexKeys.get(collection);
+        if (document.indexRecord() == null ? document.indexKey().equals(checkedKey) : checkedKey == null) {
+            expireCheckedKeys();
+        }
         return wasIndexed;
     }
 
+    private void expireCheckedKeys() {
+        checkedKeys.maxCounter = Math.min(checkedKeys.maxCounter, sequencer.getHighestCounter());
+    }
+
     /** Reports a poll that found no replaced collection. A check whose listing it contradicts is repeated. */
-    void observePoll() {
+    void observePoll(ParsedSentinel sentinel) {
+        isAdvanceCheckDue = polledCounter > sequencer.getHighestCounter() && ranges.getCount() == 0;
+        polledCounter = readCheckpointCounter(sentinel);
         if (check != null && needsPoll(check)) {
             check = null;
         }
         referenceKeys.keySet().retainAll(listCollections());
     }
 
-    /** Discards the check in progress, whose requests a snapshot has discarded too. */
+    void observeSentinel(SentinelDocument sentinel) {
+        for (Stamp.Barrier barrier : sentinel.barriers()) {
+            confirmedCheckId = Math.max(confirmedCheckId, checkIdsByBarrier.getOrDefault(barrier, 0L));
+        }
+        removeExtraBarriers(confirmedCheckId);
+    }
+
+    /** Repeats the checks that no barrier has confirmed, because a restore can undo the insert of a key that they found. */
+    void discardUnconfirmedChecks() {
+        passedChecks.removeIf(passed -> !isConfirmed(passed));
+        if (check != null && !isConfirmed(check)) {
+            check = null;
+        }
+    }
+
+    /** Discards the checks in progress, whose requests a snapshot has discarded too. */
     void observeRescan() {
         suspectedKeys.clear();
+        passedChecks.clear();
         check = null;
         failures.recordSuccess();
     }
@@ -129,7 +199,7 @@ final class AnswerGate {
         // Only a successful check ends a stall, during which no checkpoint covers further requests.
         if (check != null
                 || sequencer.getState() != StreamState.STREAMING
-                || !(sequencer.hasCoveredRequests() || failures.getLastReason() != null)
+                || !(hasUncheckedRequests() || isAdvanceCheckDue || failures.getLastReason() != null)
                 || !failures.isRetryDue(nowNanos)) {
             return;
         }
@@ -140,7 +210,12 @@ final class AnswerGate {
                 indexKeys.put(collection, indexKey);
             }
         }
-        check = new Check(++lastCheckId, lastSentinel, sequencer.getHighestCounter(), indexKeys);
+        if (checkedKeys.maxCounter != Long.MAX_VALUE || !checkedKeys.indexKeys.equals(indexKeys)) {
+            expireCheckedKeys();
+            checkedKeys = new CheckedKeys(indexKeys);
+        }
+        isAdvanceCheckDue = false;
+        check = new Check(++lastCheckId, lastSentinel, sequencer.getHighestCounter(), checkedKeys);
         effects.checkCatalog(lastCheckId, new TreeMap<>(Maps.transformValues(indexKeys, IndexKeys::decodeDocumentKey)));
     }
 
@@ -150,19 +225,23 @@ final class AnswerGate {
         if (current == null || current.id != checkId) {
             return false;
         }
-        if (!failures.checkFreshness(
-                SentinelDocument.parse(reply.listing().sentinel()), current.lowWatermark, nowNanos)) {
+        ParsedSentinel sentinel = SentinelDocument.parse(reply.listing().sentinel());
+        if (!failures.checkFreshness(sentinel, current.lowWatermark, nowNanos)) {
             check = null;
             return false;
         }
         current.hasReply = true;
         current.replyNanos = nowNanos;
+        current.readCounter = readCheckpointCounter(sentinel);
         current.hasReplacedCollections =
                 !catalog.findReplacedCollections(reply.listing().collections()).isEmpty();
         reply.listing().collections().stream().map(CollectionInfo::name).forEach(current.unscannedCollections::add);
         current.missingKeys.keySet().retainAll(reply.collectionsWithoutKey());
-        if (!current.missingKeys.isEmpty()) {
-            current.barrierIndex = barriers.requestBarrier();
+        current.barrierIndex = barriers.requestBarrier();
+        if (barriers.isOutstanding()) {
+            // The requested barrier is issued only after the outstanding one arrives, which adds the cursor's lag
+            // again.
+            checkIdsByBarrier.put(barriers.sendExtraBarrier(), checkId);
         }
         return needsPoll(current);
     }
@@ -176,6 +255,36 @@ final class AnswerGate {
 
     /** Answers the requests of a check that has passed. Returns the collections that it has shown to be truncated. */
     Set<String> evaluateCheck() {
+        Set<String> truncated = advanceCheck();
+        while (!passedChecks.isEmpty() && isConfirmed(passedChecks.element())) {
+            Check passed = passedChecks.remove();
+            sequencer.answerRequests(
+                    Math.max(passed.checkpointCounter, Math.min(passed.readCounter, passed.keys.maxCounter)));
+            removeExtraBarriers(passed.id);
+        }
+        return truncated;
+    }
+
+    private boolean isConfirmed(Check candidate) {
+        return candidate.hasReply && (candidate.id <= confirmedCheckId || barriers.isObserved(candidate.barrierIndex));
+    }
+
+    private static long readCheckpointCounter(ParsedSentinel sentinel) {
+        return sentinel instanceof SentinelDocument document ? document.getCheckpointCounter() : 0;
+    }
+
+    private void removeExtraBarriers(long maxCheckId) {
+        Iterator<Long> checkIds = checkIdsByBarrier.values().iterator();
+        while (checkIds.hasNext() && checkIds.next() <= maxCheckId) {
+            checkIds.remove();
+        }
+    }
+
+    private boolean hasUncheckedRequests() {
+        return sequencer.hasCoveredRequests(passedChecks.isEmpty() ? 0 : passedChecks.getLast().checkpointCounter);
+    }
+
+    private Set<String> advanceCheck() {
         Check current = check;
         if (current == null || !current.hasReply || needsPoll(current)) {
             return Set.of();
@@ -185,7 +294,10 @@ final class AnswerGate {
             suspectedKeys.clear();
             if (current.unscannedCollections.isEmpty()) {
                 check = null;
-                sequencer.answerRequests(current.checkpointCounter);
+                passedChecks.add(current);
+            } else if (!sequencer.hasCoveredRequests(0)) {
+                // No request waits, so the scan must neither become urgent nor be reported as a stall.
+                check = null;
             }
             return Set.of();
         }

@@ -67,6 +67,13 @@ final class BarrierScheduler {
         effects.requestBarrier(nonce);
     }
 
+    /** Sends a barrier once, beside the outstanding one. It serves no request, so the caller must watch for its stamp. */
+    Stamp.Barrier sendExtraBarrier() {
+        var barrier = new Stamp.Barrier(streamId, random.nextLong());
+        effects.requestBarrier(barrier.nonce());
+        return barrier;
+    }
+
     boolean isCarriedBy(ParsedSentinel sentinel) {
         return isOutstanding()
                 && sentinel instanceof SentinelDocument document

@@ -21,12 +21,12 @@ import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ final class Sequencer {
     private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
 
     /** The requests that a checkpoint covers, in ascending order, until {@link #answerRequests}. */
-    private final Queue<ObservedRequest> coveredRequests = new ArrayDeque<>();
+    private final Deque<ObservedRequest> coveredRequests = new ArrayDeque<>();
 
     private List<ObservedRequest> answeredRequests = new ArrayList<>();
     private List<Operation> operations = new ArrayList<>();
@@ -172,8 +172,10 @@ final class Sequencer {
         }
     }
 
-    boolean hasCoveredRequests() {
-        return !coveredRequests.isEmpty();
+    /** Returns whether a covered request has a sentinel event after {@code checkpointCounter}. */
+    boolean hasCoveredRequests(long checkpointCounter) {
+        return !coveredRequests.isEmpty()
+                && coveredRequests.getLast().checkpointId() > CheckpointIds.fromCounter(checkpointCounter);
     }
 
     /** Stops publishing. A checkpoint that is not yet logged is withdrawn, because it may follow an unreported drop. */

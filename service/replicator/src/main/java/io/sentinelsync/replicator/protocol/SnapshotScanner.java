@@ -11,6 +11,7 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkRequest.Priority;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.stream.StreamState;
@@ -161,6 +162,7 @@ final class SnapshotScanner {
      */
     void discardReads(long nowNanos) {
         chunks.discardScans();
+        answers.discardUnconfirmedChecks();
         restartPoll(nowNanos);
     }
 
@@ -227,8 +229,9 @@ final class SnapshotScanner {
                 && answers.getReferenceKey(collection).matchesKey(indexKey);
     }
 
-    void observeSentinel(SentinelId sentinel, long nowNanos) {
-        chunks.observeSentinel(sentinel, nowNanos);
+    void observeSentinel(SentinelDocument sentinel, long nowNanos) {
+        chunks.observeSentinel(sentinel.getId(), nowNanos);
+        answers.observeSentinel(sentinel);
         truncations.observeSentinel();
     }
 
@@ -264,7 +267,7 @@ final class SnapshotScanner {
         } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
             completionBarrierIndex = barriers.requestBarrier();
         }
-        answers.observePoll();
+        answers.observePoll(poll.sentinel());
         if (poll.hasSilentChanges() && isIdle()) {
             truncations.startProbe(catalog.getIdentities().keySet(), limits);
         }

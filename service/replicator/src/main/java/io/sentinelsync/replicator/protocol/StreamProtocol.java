@@ -421,7 +421,7 @@ public final class StreamProtocol {
         if (isOwnBarrier) {
             barriers.markObserved(nowNanos);
         }
-        scanner.observeSentinel(sentinel.getId(), nowNanos);
+        scanner.observeSentinel(sentinel, nowNanos);
         if (!position.hasPosition()) {
             return;
         }
