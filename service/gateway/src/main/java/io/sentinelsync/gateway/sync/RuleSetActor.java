@@ -54,6 +54,7 @@ public final class RuleSetActor {
     private final SessionScheduler scheduler;
     private final PageReadQueue pageReader;
     private final StreamRouter router;
+    private final FenceMonitor fenceMonitor;
     private final CheckpointRequests requests;
     private final AdmissionBounds admissionBounds;
     private final ConnectPacer connectPacer = new ConnectPacer();
@@ -97,6 +98,7 @@ public final class RuleSetActor {
         this.scheduler = scheduler;
         this.pageReader = new PageReadQueue(environment, scheduler);
         this.router = new StreamRouter(routing, environment, scheduler, new ViewListener());
+        this.fenceMonitor = new FenceMonitor(environment, scheduler, router, this::applyRouting);
         this.requests = new CheckpointRequests(environment, scheduler, router);
         this.admissionBounds = new AdmissionBounds(environment, scheduler, router, requests);
         this.largeResolutions = new LargeResolutions(environment, scheduler);
@@ -120,7 +122,10 @@ public final class RuleSetActor {
 
     /** Makes the next {@link #updateRouting} apply whatever its version, which a restore of the metadata has lowered. */
     public void resetMetadataVersion() {
-        scheduler.execute(router::resetMetadataVersion);
+        scheduler.execute(() -> {
+            router.resetMetadataVersion();
+            fenceMonitor.resetMetadataVersion();
+        });
     }
 
     public void updateRouting(MetadataView metadata) {
@@ -226,6 +231,7 @@ public final class RuleSetActor {
             }
             connectPacer.onTick();
             router.onTick();
+            fenceMonitor.onTick();
             admissionBounds.onTick(environment.nanoClock().getAsLong());
             requests.onTick(environment.nanoClock().getAsLong());
             workLimiter.onTick();
@@ -271,6 +277,10 @@ public final class RuleSetActor {
 
     PageReadQueue getPageReader() {
         return pageReader;
+    }
+
+    FenceMonitor getFenceMonitor() {
+        return fenceMonitor;
     }
 
     StreamRouter getRouter() {
@@ -402,10 +412,14 @@ public final class RuleSetActor {
     }
 
     private void applyRouting(MetadataView metadata) {
-        if (!isClosed && router.updateRouting(metadata)) {
+        if (isClosed) {
+            return;
+        }
+        if (router.updateRouting(metadata)) {
             requests.reevaluateRequests();
             scheduleMisroutedSessions();
         }
+        fenceMonitor.updateFences(metadata, sessionsByUser.values());
     }
 
     private void scheduleMisroutedSessions() {
@@ -415,6 +429,7 @@ public final class RuleSetActor {
     private final class ViewListener implements StreamView.Listener {
         @Override
         public void onRequests(StreamView view, List<ObservedRequest> observedRequests) {
+            fenceMonitor.refreshMetadataIfStale(view);
             for (ObservedRequest request : observedRequests) {
                 if (sessionsByUser.containsKey(request.userKey())) {
                     sessionsByUser

@@ -299,7 +299,7 @@ final class StreamView implements BucketListener {
         scheduleCheckpointWaiters();
     }
 
-    private void scheduleCheckpointWaiters() {
+    void scheduleCheckpointWaiters() {
         scheduler.scheduleSessions(checkpointWaiters);
         checkpointWaiters.clear();
     }

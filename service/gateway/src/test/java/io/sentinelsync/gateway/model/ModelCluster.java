@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.RpcError;
@@ -136,7 +137,23 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         source.skipCounters(SentinelEpoch.readFrom(metadata).computeCounterAboveFences());
         long checkpointId = source.bumpSentinel(requestedUserKeysByNonce);
         requestedUserKeysByNonce.clear();
+        if (metadata.get(SentinelEpoch.KEY)
+                .filter(epoch -> epoch.ceiling() < CheckpointIds.toCounter(checkpointId))
+                .isPresent()) {
+            reserveCounters();
+        }
         return checkpointId;
+    }
+
+    /** Records an epoch whose ceiling is ahead of the counter. Without this call, the first fence does so. */
+    public synchronized void reserveCounters() {
+        Futures.ignoreResult(update((current, changes) -> changes.put(SentinelEpoch.KEY, createEpoch(current))));
+    }
+
+    private SentinelEpoch createEpoch(MetadataView current) {
+        long ceiling = CheckpointIds.toCounter(source.getLastCheckpointId()) + RESERVED_COUNTERS;
+        return new SentinelEpoch(
+                1, 1, ceiling, true, SentinelEpoch.readFrom(current).fences());
     }
 
     /** Bumps, lets every stream with a quorum commit all events, and returns the checkpoint ID. */
@@ -277,9 +294,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     @Override
     public CompletableFuture<?> fenceStream(StreamId streamId) {
         return callRemotely(() -> update((current, changes) -> {
-            long ceiling = CheckpointIds.toCounter(source.getLastCheckpointId()) + RESERVED_COUNTERS;
-            var epoch = new SentinelEpoch(
-                    1, 1, ceiling, true, SentinelEpoch.readFrom(current).fences());
+            SentinelEpoch epoch = createEpoch(current);
             if (epoch.findMaxCheckpointId(streamId).isEmpty()) {
                 changes.put(SentinelEpoch.KEY, epoch.addFence(streamId));
             }

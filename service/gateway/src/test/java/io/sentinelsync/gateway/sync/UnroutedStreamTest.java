@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All users are routed to the new stream, and the old one is kept for a rollback. */
 class UnroutedStreamTest {
@@ -229,10 +228,49 @@ class UnroutedStreamTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The session's gateway sees no routing change; see journal/bug-bypassed-stream-confirms-early.md",
-            withExceptions = AssertionError.class)
+    void withholdsBypassedStreamAtGatewayThatSkipsVersionsOfMetadata() {
+        SimulatedClient ana = connectToOldStream();
+        cluster.dropMetadataListeners();
+        cluster.subscribe(simulation.actors.get(1)::updateRouting);
+        cluster.routeToCandidate(newStream, 1000);
+        long answerId = requestBypassingAnswer();
+        cluster.routeToCandidate(newStream, 0);
+        // The client's gateway sees the fence only together with the routing that it has already.
+        simulation.actors.get(0).updateRouting(cluster.getView());
+        publishOn(oldStream);
+
+        assertConfirmationAwaitsCommittedRequest(ana, answerId);
+    }
+
+    @Test
+    void servesHeadThatIsAboveCeilingOfLatestMetadata() {
+        cluster.reserveCounters();
+        long headId = simulation.source.getLastCheckpointId() + (1L << 32);
+        newStream.publishDiscardedCheckpoint(headId);
+        newStream.startResnapshot();
+
+        SimulatedClient ana = simulation.connectClient("ana");
+        simulation.deliverMessages();
+
+        assertThat(ana.client.getCheckpointId()).isEqualTo(headId);
+    }
+
+    @Test
+    void confirmsAboveCeilingOfStaleMetadataCopy() {
+        cluster.reserveCounters();
+        SimulatedClient ana = simulation.connectClient("ana");
+        simulation.publishCheckpoint();
+        cluster.dropMetadataListeners();
+        cluster.subscribe(simulation.actors.get(1)::updateRouting);
+
+        long answerId = requestBypassingAnswer();
+
+        assertThat(ana.client.getWriteCheckpointId()).isEqualTo(answerId);
+    }
+
+    @Test
     void withholdsBypassedStreamAtGatewayThatMissesBothRoutingChanges() {
+        cluster.reserveCounters();
         SimulatedClient ana = connectToOldStream();
         cluster.dropMetadataListeners();
         cluster.subscribe(simulation.actors.get(1)::updateRouting);
