@@ -19,3 +19,7 @@ These designs were rejected by counterexample; none was built.
 | Write a marker through it, which an accepted socket must find | A write that times out closes its socket. While writes take over 1 s, no bump would be sent, although such bumps now confirm edits |
 | Find a new marker through it | Cursors and scans would need a write majority, and peers, after each timeout |
 | Read a sentinel that is not below the last known one | An exact copy and a mirror pass |
+
+No read of the database's content can close this case. Take two executions in which a read times out, the driver replaces its socket, and the source has committed no write since the copy was taken.
+In one the new socket leads to the original, and in the other to the copy. Every document, UUID and token that the socket returns is the same in both. Only a later write separates them, so the
+case is detectable, but only if no new socket is used until a write has committed. The table's second and third rows show what that costs.
