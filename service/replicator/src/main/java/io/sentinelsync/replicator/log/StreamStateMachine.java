@@ -10,6 +10,7 @@ import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.feed.StorageProgress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +53,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
             return Long.MAX_VALUE;
         }
 
+        /** Returns the index of the oldest entry that has not been purged, or 0 if it is unknown. */
+        default long getFirstLogIndex() {
+            return 0;
+        }
+
         void onLeadershipChanged(boolean isLeader);
     }
 
@@ -66,6 +72,9 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     private CompletableFuture<Long> lastFlush;
     private long lastFlushNanos = System.nanoTime();
     private long unflushedBytes;
+
+    /** The last index that was purged before this member started, or -1 until the first {@link #flush}. */
+    private long purgedIndexAtStart = -1;
 
     /**
      * The durable index when the latest flush began. Later entries do not count against {@link Owner#getMaxRetainedEntryCount},
@@ -140,7 +149,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
                         () -> index.flush() ? appliedIndex : previousIndex, flushExecutor);
             }
         }
-        return Math.min(flushedIndex, selectPurgeIndex(owner.listLogReaders()));
+        return Math.min(flushedIndex, selectPurgeIndex(listReadersForPurge()));
     }
 
     /**
@@ -234,6 +243,22 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     @Override
     public void close() {
         index.close();
+    }
+
+    /**
+     * Progress is not stored, so a storage node that has not reported since the start can need any entry of the log. The entries
+     * that were purged before then do not count against its limits.
+     */
+    private List<LogRetention.LogReader> listReadersForPurge() {
+        if (purgedIndexAtStart < 0) {
+            purgedIndexAtStart = Math.max(0, owner.getFirstLogIndex() - 1);
+        }
+        var assumedProgress = new StorageProgress(purgedIndexAtStart, 0, StorageProgress.NONE.completePartitions());
+        return owner.listLogReaders().stream()
+                .map(reader -> reader.progress().equals(StorageProgress.NONE)
+                        ? new LogRetention.LogReader(assumedProgress, reader.isAlive(), reader.isFailed())
+                        : reader)
+                .toList();
     }
 
     private long selectPurgeIndex(List<LogRetention.LogReader> readers) {

@@ -258,6 +258,12 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     @Override
+    public long getFirstLogIndex() {
+        ReplicatedLog openLog = log;
+        return openLog == null ? 0 : openLog.getFirstIndex();
+    }
+
+    @Override
     public boolean hasDiskSpace() {
         return context.diskBudget().admitsWrites();
     }

@@ -59,6 +59,7 @@ class StreamStateMachineTest {
         final List<FeedEntry> publishedEntries = new CopyOnWriteArrayList<>();
         volatile StreamHead resetHead;
         volatile long flushedIndex;
+        volatile long firstLogIndex;
         volatile long maxRetainedEntryCount = Long.MAX_VALUE;
         volatile Supplier<List<LogRetention.LogReader>> readers = () ->
                 List.of(new LogRetention.LogReader(new StorageProgress(flushedIndex, flushedIndex, null), true, false));
@@ -81,6 +82,11 @@ class StreamStateMachineTest {
         @Override
         public long getMaxRetainedEntryCount() {
             return maxRetainedEntryCount;
+        }
+
+        @Override
+        public long getFirstLogIndex() {
+            return firstLogIndex;
         }
 
         @Override
@@ -239,6 +245,27 @@ class StreamStateMachineTest {
         assertThat(stateMachine.flush()).isEqualTo(lastIndex - 1);
 
         owner.flushedIndex = lastIndex + 5;
+        assertThat(stateMachine.flush()).isEqualTo(lastIndex);
+    }
+
+    @Test
+    void retainsLogForUnreportedStorageNodeUpToLimitAfterRestart() {
+        appendVersions(20);
+        log.close();
+        long lastIndex = stateMachine.getState().head().position().index();
+        stateMachine = new StreamStateMachine(index, MAX_LOG_BYTES, Runnable::run, owner);
+        owner.firstLogIndex = lastIndex;
+        owner.readers = () -> List.of(
+                new LogRetention.LogReader(StorageProgress.NONE, false, false),
+                LogRetentionTest.createReader(lastIndex, 0, 256));
+
+        assertThat(stateMachine.flush()).isEqualTo(lastIndex - 1);
+
+        for (int offset = 1; offset <= 20; offset++) {
+            stateMachine.apply(
+                    lastIndex + offset,
+                    encodeEntry(stateMachine.getState().head().position().hash(), 20 + offset));
+        }
         assertThat(stateMachine.flush()).isEqualTo(lastIndex);
     }
 
