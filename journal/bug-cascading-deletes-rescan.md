@@ -4,8 +4,14 @@ Found by an independent model tester, on the simulator.
 
 **Symptom.** A job replaced an unreplicated queue by a rename each second, and deleted each entry and then the order with the same key. Each run rescanned the orders.
 
-**Cause.** The first batch of each new identity yields [possible deletes](bug-delete-under-temporary-name.md), which precede the real ones.
+**Cause.** The first batch of each new identity yields [possible deletes](bug-delete-under-temporary-name.md), which precede the real ones. So does each batch of a queue that has been dropped,
+since [an insert no longer exempts a delete](bug-further-uses-of-temporary-names.md).
 
-**Partial fix.** The cursor omits a possible delete if the real one follows in the same batch, without an insert of that key between them.
+**Partial fix.** The cursor omits a possible delete if the real one follows in the same batch, without an insert of that key between them. In one run of 15 s, the job then caused 6 rescans instead of 14.
+
+**Remedies that were considered and not built,** because each can lose a delete:
+
+- Exempting the keys that the collection received under its earlier name. Up to the next sentinel event, a reversed rename of the orders with that delete gives the same events and listings.
+- Letting the stream evaluate a possible delete only at the next sentinel event. Until then only the leader's memory has it, and its successor's cursor may exclude the name.
 
 **Test.** `RenameDetectorTest.ignoresDeleteInCollectionThatWasLoadedUnderAnotherName` is expected to fail.
