@@ -7,6 +7,11 @@
 - **Fix.** A member's state includes its evidence for `SoleVoterGuard`, as a `VoterHistory`. If the first leader to answer has resumed alone, the search waits for the other members,
   and skips that leader if one of them has committed a later configuration of several voters. Storage nodes skip it too.
 - **Rejected.** Comparing head indexes would miss a fork that has run for longer than the intact log.
-- **Limit.** A node that reaches no member but the founder has nothing to compare, and still follows it.
+- **Second fix.** A node that reached no member but the founder had nothing to compare, and followed it. Its gateway now refuses a sole voter on another node
+  while the stream's placement has further members that have not failed, and none of them answers. A failed probe also clears the cached leader, which can return with another disk.
+  `FeedTest.readsNoHeadFromSoleVoterWhileNoOtherMemberAnswers` and `ignoresCachedLeaderThatResumedAloneWhileNoOtherMemberAnswers` failed without it. It was not shown on real processes.
+- **Limit.** The founder's own gateway follows it. So does one whose metadata predates the growth or records all other members as failed, or which reaches only members with empty logs.
+  Those states equal a growth that never finished.
 - **Tests.** `FeedTest.keepsBucketFeedAtMemberThatIsAheadOfLeaderWithoutFollower` and `readsNoHeadFromForkThatIsAheadOfIntactMember`; `VoterHistoryTest`.
 - **Cost.** Up to 34 more bytes in a reply, which earlier releases omit and ignore. The search for a sole voter takes up to 1 s while a joining member is silent.
+  While a stream grows from one member and all joining members are down, another node that has to search for the leader finds none, until one of them returns, fails or is removed.

@@ -24,6 +24,11 @@ public final class LeaderCache {
         leader.set(address);
     }
 
+    /** Does nothing if another member has been recorded since {@code address}. */
+    public void invalidateLeader(Address address) {
+        leader.updateAndGet(current -> address.equals(current) ? null : current);
+    }
+
     public Optional<Address> findLeader() {
         return Optional.ofNullable(leader.get());
     }
@@ -35,7 +40,7 @@ public final class LeaderCache {
                 .thenCompose(address -> rpc.call(address, method, request, timeout)
                         .whenComplete((response, failure) -> {
                             if (failure != null) {
-                                leader.updateAndGet(current -> address.equals(current) ? null : current);
+                                invalidateLeader(address);
                             }
                         }));
     }

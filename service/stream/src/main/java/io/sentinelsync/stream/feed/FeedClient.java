@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
@@ -27,6 +28,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Implements {@link Feeds} over RPC. */
@@ -56,6 +58,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
             Rpc rpc,
             Supplier<FeatureLevel> featureLevel,
             Function<StreamId, List<Address>> memberLookup,
+            Predicate<Address> hasFailed,
             MeterRegistry meters,
             TraceLog trace) {
         this.trace = trace;
@@ -63,7 +66,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
         this.nodeId = nodeId;
         this.rpc = rpc;
         this.featureLevel = featureLevel;
-        this.locator = new MemberLocator(rpc, memberLookup);
+        this.locator = new MemberLocator(rpc, memberLookup, hasFailed);
         FeedProtocol.ENTRY_METHODS.forEach(methods -> rpc.register(methods.push(), push -> {
             receivers.getOrDefault(push.subscriptionId(), unused -> {}).accept(push);
             return CompletableFuture.completedFuture(true);
@@ -83,6 +86,8 @@ public final class FeedClient implements Feeds, AutoCloseable {
                                 .map(Member::address)
                                 .toList())
                         .orElse(List.of()),
+                address -> cluster.metadata().getView().list(NodeRecord.TABLE).stream()
+                        .anyMatch(node -> node.failed() && node.address().equals(address)),
                 meters,
                 trace);
         raftHost.addSeenIndexSource(

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Finds the reachable member of a stream that applies entries first. */
 final class MemberLocator {
@@ -28,12 +29,14 @@ final class MemberLocator {
 
     private final Rpc rpc;
     private final Function<StreamId, List<Address>> memberLookup;
+    private final Predicate<Address> hasFailed;
 
     /** Shared by a node's feeds and head reads, so that a read after a failover does not wait for the previous leader. */
     private final Map<StreamId, LeaderCache> leaders = new ConcurrentHashMap<>();
 
-    MemberLocator(Rpc rpc, Function<StreamId, List<Address>> memberLookup) {
+    MemberLocator(Rpc rpc, Function<StreamId, List<Address>> memberLookup, Predicate<Address> hasFailed) {
         this.rpc = rpc;
+        this.hasFailed = hasFailed;
         this.memberLookup = memberLookup;
     }
 
@@ -49,17 +52,29 @@ final class MemberLocator {
 
     /**
      * Probes all members. Fails with FEED_UNAVAILABLE if none responds. A founder with a disk from before its group grew is its own
-     * quorum, so a member that has resumed alone is compared with all others first.
+     * quorum, so a member that has resumed alone is compared with all others first, and is refused if none of them responds.
      */
     CompletableFuture<LocatedMember> findMember(StreamId streamId) {
         List<CompletableFuture<LocatedMember>> responses = getMembers(streamId).stream()
-                .map(address -> probeMember(streamId, address, PROBE_TIMEOUT))
+                .map(address -> probeMember(streamId, address, PROBE_TIMEOUT).whenComplete((member, failure) -> {
+                    if (failure != null) {
+                        // The member can return with another disk.
+                        getLeaderCache(streamId).invalidateLeader(address);
+                    }
+                }))
                 .toList();
         return selectFirstMember(streamId, responses).thenCompose(first -> {
             if (!first.voterHistory().hasResumedAlone()) {
                 return CompletableFuture.completedFuture(first);
             }
             return Futures.collectResults(responses.stream()).thenApply(members -> {
+                if (members.size() == 1 && requiresComparison(streamId, first.address())) {
+                    getLeaderCache(streamId).invalidateLeader(first.address());
+                    throw new ServiceException(
+                            FeedError.FEED_UNAVAILABLE,
+                            "Only the member at address=%s of streamId=%s is reachable. It has resumed as the sole voter, so its disk can be older than the other members' disks."
+                                    .formatted(first.address(), streamId));
+                }
                 LocatedMember best = excludeForks(members).stream()
                         .reduce((left, right) -> right.role().isBetterThan(left.role()) ? right : left)
                         .orElseThrow();
@@ -68,6 +83,12 @@ final class MemberLocator {
                 return best;
             });
         });
+    }
+
+    /** A member that never finished joining must not stop the sole voter's own node, nor the others once it has failed. */
+    private boolean requiresComparison(StreamId streamId, Address soleVoter) {
+        return !soleVoter.equals(rpc.getAddress())
+                && getMembers(streamId).stream().anyMatch(other -> !other.equals(soleVoter) && !hasFailed.test(other));
     }
 
     private CompletableFuture<LocatedMember> selectFirstMember(

@@ -2,10 +2,12 @@ package io.sentinelsync.stream.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Buckets;
@@ -45,11 +47,13 @@ class FeedTest {
     private volatile FeatureLevel featureLevel = FeatureLevel.LEVEL_2;
     private final List<FakeMember> members = List.of(new FakeMember("a"), new FakeMember("b"));
     private final Rpc clientRpc = Rpc.start(RpcSettings.forLoopback(0));
+    private final List<Address> failedAddresses = new CopyOnWriteArrayList<>();
     private final FeedClient client = new FeedClient(
             new NodeId("client"),
             clientRpc,
             () -> featureLevel,
-            id -> members.stream().map(member -> member.rpc.getAddress()).toList(),
+            id -> listAddresses(),
+            failedAddresses::contains,
             new SimpleMeterRegistry(),
             new TraceLog());
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
@@ -227,6 +231,55 @@ class FeedTest {
     }
 
     @Test
+    void readsNoHeadFromSoleVoterWhileNoOtherMemberAnswers() {
+        commitEntry(StreamState.STREAMING, "x");
+        members.get(0).appendEntry(StreamState.STREAMING, "x");
+        members.get(0).rpc.close();
+
+        resumeSecondMemberAlone(1, 2);
+
+        assertThatThrownBy(() -> client.readLatestHead(STREAM).join())
+                .matches(failure -> ServiceException.hasCode(failure, FeedError.FEED_UNAVAILABLE));
+    }
+
+    @Test
+    void ignoresCachedLeaderThatResumedAloneWhileNoOtherMemberAnswers() {
+        var locator = new MemberLocator(clientRpc, id -> listAddresses(), address -> false);
+        locator.getLeaderCache(STREAM).recordLeader(members.get(1).rpc.getAddress());
+        members.get(0).rpc.close();
+
+        resumeSecondMemberAlone(1, 2);
+
+        assertThatThrownBy(() -> locator.findMember(STREAM).join())
+                .matches(failure -> ServiceException.hasCode(failure, FeedError.FEED_UNAVAILABLE));
+        assertThat(locator.getLeaderCache(STREAM).findLeader()).isEmpty();
+    }
+
+    @Test
+    void readsHeadFromSoleVoterWhoseJoiningMemberHasFailed() {
+        commitEntry(StreamState.STREAMING, "x");
+        failedAddresses.add(members.get(0).rpc.getAddress());
+        members.get(0).rpc.close();
+
+        resumeSecondMemberAlone(1, 0);
+
+        assertThat(client.readLatestHead(STREAM).join().position().index()).isEqualTo(1);
+    }
+
+    @Test
+    void findsLocalSoleVoterWhileJoiningMemberIsUnreachable() {
+        Rpc localRpc = members.get(1).rpc;
+        var locator = new MemberLocator(localRpc, id -> listAddresses(), address -> false);
+        members.get(0).rpc.close();
+
+        resumeSecondMemberAlone(1, 0);
+
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> locator.findMember(STREAM).join().address(), localRpc.getAddress()::equals);
+    }
+
+    @Test
     void followsSoleVoterThatResumedAfterItsGroupShrank() {
         commitEntry(StreamState.STREAMING, "x");
         subscribeBucket("x");
@@ -328,6 +381,7 @@ class FeedTest {
                 member.rpc,
                 () -> featureLevel,
                 id -> List.of(member.rpc.getAddress()),
+                failedAddresses::contains,
                 new SimpleMeterRegistry(),
                 new TraceLog());
         BucketFeed feed = localClient.subscribeBuckets(STREAM, executor, new RecordingListener());
@@ -348,6 +402,10 @@ class FeedTest {
                     assertThat(received.rowKey().array().length).isEqualTo(3);
                     assertThat(received.data().array().length).isEqualTo(2);
                 });
+    }
+
+    private List<Address> listAddresses() {
+        return members.stream().map(member -> member.rpc.getAddress()).toList();
     }
 
     /** The first member has no leader, and has committed a configuration of several voters at {@code configurationIndex}. */
