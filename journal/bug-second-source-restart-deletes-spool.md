@@ -7,4 +7,4 @@
   this marker takes over the segments, and writes its own. The original never has a marker that was written to a copy.
 - **Tests.** `ProvisionalSpoolTest.keepsUnverifiedEventsAcrossReconnectionsToSameDatabase` failed without the fix. `deletesUnverifiedEventsAfterReconnectionToAnotherDatabase` covers the copy.
 - **Cost.** One marker for each connection that stays unverified. It can remain in `_sentinel_sync` after a crash or an outage.
-  A node that starts without a metadata quorum writes none, so it still deletes its unverified segments after a reconnection.
+  A node that started without a metadata quorum [needed the same fix](bug-reconnection-without-quorum-deletes-spool.md).

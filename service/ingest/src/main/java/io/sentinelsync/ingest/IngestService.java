@@ -210,6 +210,7 @@ public final class IngestService implements AutoCloseable {
         try {
             if (unconfirmedMetadata != null) {
                 startProvisionalSpool(unconfirmedMetadata);
+                transferProvisionalMark();
                 return;
             }
             if (!resolveProvisionalSegments()
@@ -281,6 +282,18 @@ public final class IngestService implements AutoCloseable {
                 && !compileFilters(metadata).isEmpty()) {
             provisionalSegments.startRecording(source.getConnectionGeneration());
             updateSpool(metadata);
+        }
+    }
+
+    /** Lets a provisional spool's reader continue after a reconnection. In a database without the marker, it records nothing. */
+    private void transferProvisionalMark() {
+        if (running == null) {
+            return;
+        }
+        try {
+            provisionalSegments.tryTransferMark(source.getConnectionGeneration());
+        } catch (ServiceException e) {
+            // The reader reports the source's failure, and the next period tries again.
         }
     }
 

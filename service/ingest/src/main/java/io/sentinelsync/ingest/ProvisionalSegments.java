@@ -40,8 +40,20 @@ final class ProvisionalSegments {
         file = path.resolve("provisional.json");
     }
 
-    /** Deletes the provisional segments of an earlier process, and marks all that are added from now on. */
+    /**
+     * Marks all segments that are added from now on. Deletes the provisional segments of an earlier process, unless the database
+     * has their marker. Blocks.
+     */
     synchronized void startRecording(long connectionGeneration) {
+        try {
+            if (isMarked() && readMarkedGeneration() != connectionGeneration && tryTransferMark(connectionGeneration)) {
+                return;
+            }
+            // If the node has reconnected meanwhile, the reader records nothing in connectionGeneration.
+            tryWriteMarker(connectionGeneration);
+        } catch (ServiceException e) {
+            LOG.debug("Cannot write the marker of connectionGeneration={}.", connectionGeneration, e);
+        }
         deleteSegments();
         writeMark(connectionGeneration);
     }

@@ -58,6 +58,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The service on metadata that can be stale, or on an unverified connection. Closing it awaits its first reconciliation. */
 class ProvisionalSpoolTest {
@@ -253,6 +254,70 @@ class ProvisionalSpoolTest {
     }
 
     @Test
+    void keepsEventsAcrossReconnectionAfterStartWithoutQuorum() {
+        IngestService service = recordEventsWithoutQuorum();
+        try (service) {
+            connectionGeneration = 2;
+            recordEventsUpTo(40);
+        }
+        List<Long> recordedIds = directory.listSegments();
+
+        joinClusterAfterReconnection();
+
+        assertThat(directory.listSegments()).containsAll(recordedIds);
+        assertThat(new Spool(directory).getLastCounter()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false, 30", "true, true, 30", "false, false, 20", "false, true, 20"})
+    void keepsEventsOfStartWithoutQuorumOnlyForSameDatabase(
+            boolean isSameDatabase, boolean restartsWithoutQuorum, long expectedCounter) {
+        recordEventsWithoutQuorum().close();
+        lastSourceCounter = 1;
+        if (!isSameDatabase) {
+            markers = new ConcurrentHashMap<>();
+        }
+        if (restartsWithoutQuorum) {
+            connectionGeneration = 2;
+            startService().close();
+        }
+
+        joinClusterAfterReconnection();
+
+        assertThat(new Spool(directory).getLastCounter()).isEqualTo(expectedCounter);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The marker cannot be read; see journal/bug-reconnection-without-quorum-deletes-spool.md",
+            withExceptions = AssertionError.class)
+    void keepsEventsOfStartWithoutQuorumIfNodeJoinsWhileSourceIsDown() {
+        recordEventsWithoutQuorum().close();
+        lastSourceCounter = 0;
+        connectionGeneration = 2;
+
+        startService(null).close();
+
+        assertThat(new Spool(directory).getLastCounter()).isEqualTo(30);
+    }
+
+    @Test
+    void deletesEventsOfCopyThatHasMarkerOfStartWithoutQuorum() {
+        Map<Object, Object> originalMarkers = markers;
+        IngestService service = recordEventsWithoutQuorum();
+        try (service) {
+            markers = new ConcurrentHashMap<>(originalMarkers);
+            connectionGeneration = 2;
+            recordEventsUpTo(40);
+        }
+        markers = originalMarkers;
+
+        joinClusterAfterReconnection();
+
+        assertThat(new Spool(directory).getLastCounter()).isEqualTo(20);
+    }
+
+    @Test
     void closesWithoutHandoverAfterEventLoopsHaveStopped() {
         // A peer without a reader, a resume point or any events.
         var getEmptyState = new RpcMethod<Boolean, Boolean>(
@@ -309,6 +374,24 @@ class ProvisionalSpoolTest {
         recordEventsUpTo(40);
         lastSourceCounter = 0;
         return service;
+    }
+
+    /** Records up to counter 30 in generation 1. The initial segment ends at counter 20. */
+    private IngestService recordEventsWithoutQuorum() {
+        addStream();
+        placeSpool();
+        lastSourceCounter = 30;
+        IngestService service = startService();
+        recordEventsUpTo(30);
+        return service;
+    }
+
+    /** Runs the regular service on a new, verified connection, through which the source delivers no event again. */
+    private void joinClusterAfterReconnection() {
+        lastSourceCounter = 1;
+        connectionGeneration = 3;
+        isConnectionVerified = true;
+        startService(null).close();
     }
 
     private void recordEventsUpTo(long counter) {

@@ -96,6 +96,12 @@ public final class ProvisionalSentinel implements SentinelClient, AutoCloseable 
         return isVerified ? Optional.empty() : Optional.of(createRefusal());
     }
 
+    /** A matching sentinel does not distinguish the cluster's database from a copy. */
+    @Override
+    public boolean isConnectionVerified() {
+        return false;
+    }
+
     @Override
     public void close() {
         executor.shutdownNow();

@@ -62,6 +62,17 @@ class ProvisionalSentinelTest {
     }
 
     @Test
+    void reportsConnectionAsUnverifiedAlthoughSentinelMatches() {
+        database.restoreSentinel(encodeSentinel(CLUSTER_ID, 3, 150));
+        ProvisionalSentinel sentinel = createSentinel(RECORD, EPOCH);
+
+        sentinel.pollSentinel();
+
+        assertThat(sentinel.findRefusal()).isEmpty();
+        assertThat(sentinel.isConnectionVerified()).isFalse();
+    }
+
+    @Test
     void doesNotRecreateDeletedSentinel() {
         database.restoreSentinel(encodeSentinel(CLUSTER_ID, 3, 150));
         ProvisionalSentinel sentinel = createSentinel(RECORD, EPOCH);
