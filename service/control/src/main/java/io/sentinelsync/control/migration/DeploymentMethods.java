@@ -131,23 +131,24 @@ final class DeploymentMethods {
                     computeFingerprint(state.getName(), rollbackText), state.getDeployedPolicy(state.active()));
         }
         for (StreamRecord stream : state.listVersions()) {
-            history = history.withPolicy(
-                    computeFingerprint(state.getName(), stream.rulesText()), getRequestedPolicy(state, stream));
+            String fingerprint = computeFingerprint(state.getName(), stream.rulesText());
+            TokenPolicy policy = getRequestedPolicy(state, stream);
+            history = stream.equals(state.active())
+                    ? history.withPolicy(fingerprint, policy)
+                    : history.withPendingPolicy(fingerprint, policy);
         }
         return history;
     }
 
-    /** Throws if an option that {@code request} omits would open {@code rules} to tokens that their last deployment refused. */
+    /** Throws if an option that {@code request} omits would open {@code rules} to tokens that one of their policies in {@code history} refused. */
     void checkEarlierPolicy(RuleSetState state, TokenPolicyHistory history, DeployRequest request, SyncRules rules) {
-        TokenPolicy earlier = history.findPolicy(rules.getFingerprint()).orElse(null);
-        if (earlier == null) {
-            return;
-        }
-        TokenPolicy policy = selectPolicy(state, Optional.empty(), request, rules);
-        if (!request.overridePolicy(earlier).includesPolicy(policy)) {
-            throw state.createConflict(
-                    "last had these rules for %s and would open them to %s, so the deployment must name its values. Remedy: pass --audience and --required-claim."
-                            .formatted(earlier.formatSettings(), policy.formatSettings()));
+        for (TokenPolicy earlier : history.listPolicies(rules.getFingerprint())) {
+            TokenPolicy policy = selectPolicy(state, Optional.empty(), request, rules);
+            if (!request.overridePolicy(earlier).includesPolicy(policy)) {
+                throw state.createConflict(
+                        "had these rules for %s and would open them to %s, so the deployment must name its values. Remedy: pass --audience and --required-claim."
+                                .formatted(earlier.formatSettings(), policy.formatSettings()));
+            }
         }
     }
 

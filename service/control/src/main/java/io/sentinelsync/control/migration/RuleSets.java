@@ -134,24 +134,35 @@ public final class RuleSets {
      * connectionCount} sets the default pace of a migration.
      */
     public DeployResult deployRules(String name, DeployRequest request, long connectionCount) {
-        return deployRules(metadata.readLatest().join(), name, request, connectionCount, false);
+        return deployRules(metadata.readLatest().join(), name, request, connectionCount, false, false);
     }
 
     private DeployResult deployRules(
-            MetadataView metadataView, String name, DeployRequest request, long connectionCount, boolean isRollback) {
+            MetadataView metadataView,
+            String name,
+            DeployRequest request,
+            long connectionCount,
+            boolean isRollback,
+            boolean isConfirmation) {
         SyncRules rules = compileRequest(name, request);
         Optional<RuleSetState> initial = RuleSetState.findIn(metadataView, name);
         Optional<StreamRecord> existing = initial.flatMap(state -> methods.findReusableStream(state, request, rules));
         TokenPolicyHistory policyHistory = initial.map(state -> methods.readPolicyHistory(metadataView, state))
                 .orElse(TokenPolicyHistory.EMPTY);
         if (initial.isPresent() && existing.isEmpty()) {
-            methods.checkEarlierPolicy(initial.get(), policyHistory, request, rules);
+            TokenPolicy policy = initial.get().tokenPolicy();
+            // The deployment of held rules has passed this check with its options, which `confirm` does not repeat.
+            if (!isConfirmation
+                    || !policyHistory.listPolicies(rules.getFingerprint()).contains(policy)) {
+                methods.checkEarlierPolicy(initial.get(), policyHistory, request, rules);
+            }
             Decision decision = methods.decideMethod(metadataView, initial.get(), request, rules, false);
             if (decision.rules() != null) {
                 return changeInPlace(
                         initial.get(),
-                        policyHistory.withPolicy(
-                                rules.getFingerprint(), initial.get().tokenPolicy()),
+                        decision.plan().holdReason() == null
+                                ? policyHistory.withPolicy(rules.getFingerprint(), policy)
+                                : policyHistory.withPendingPolicy(rules.getFingerprint(), policy),
                         decision.rules(),
                         decision.plan().holdReason(),
                         listWarnings(rules),
@@ -245,7 +256,7 @@ public final class RuleSets {
                         state -> !state.tokenPolicy().equals(policy))
                 .map(state -> userSampler.apply(name))
                 .orElse(List.of());
-        TokenPolicyHistory nextHistory = policyHistory.withPolicy(rules.getFingerprint(), policy);
+        TokenPolicyHistory nextHistory = policyHistory.withPendingPolicy(rules.getFingerprint(), policy);
         Transition transition = updateRuleSet(name, nextHistory, (metadataView, current) -> {
             if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
                 throw createConcurrentChangeError(name);
@@ -302,7 +313,8 @@ public final class RuleSets {
                     new DeployRequest(
                             rulesText, null, null, null, false, true, command.migrationSeconds(), null, false),
                     connectionCount.getAsLong(),
-                    initial.getHeldRules() == null);
+                    initial.getHeldRules() == null,
+                    initial.getHeldRules() != null);
             return new CommandResult(result.message(), result.holdReason(), result.nextStep());
         }
         List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();

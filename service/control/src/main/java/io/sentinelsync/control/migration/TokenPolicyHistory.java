@@ -5,12 +5,13 @@ import io.sentinelsync.cluster.metadata.MetadataTable;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The token policy for which each of a rule set's recent rules was last deployed. It outlives their streams.
+ * For each of a rule set's recent rules, the token policy with which they were last active and the policies of their
+ * later deployments. It outlives their streams.
  *
  * @param entries the most recently deployed first
  */
@@ -20,7 +21,7 @@ record TokenPolicyHistory(List<DeployedPolicy> entries) {
 
     static final TokenPolicyHistory EMPTY = new TokenPolicyHistory(List.of());
 
-    private static final int MAX_ENTRY_COUNT = 100;
+    private static final int MAX_FINGERPRINT_COUNT = 100;
 
     record DeployedPolicy(String rulesFingerprint, TokenPolicy policy) {}
 
@@ -28,19 +29,34 @@ record TokenPolicyHistory(List<DeployedPolicy> entries) {
         return metadata.get(TABLE.getKey(ruleSet)).orElse(EMPTY);
     }
 
-    Optional<TokenPolicy> findPolicy(String rulesFingerprint) {
+    List<TokenPolicy> listPolicies(String rulesFingerprint) {
         return entries.stream()
                 .filter(entry -> entry.rulesFingerprint().equals(rulesFingerprint))
                 .map(DeployedPolicy::policy)
-                .findFirst();
+                .toList();
     }
 
+    /** Replaces the policies of {@code rulesFingerprint} with {@code policy}, for which those rules are active. */
     TokenPolicyHistory withPolicy(String rulesFingerprint, TokenPolicy policy) {
-        return new TokenPolicyHistory(Stream.concat(
-                        Stream.of(new DeployedPolicy(rulesFingerprint, policy)),
-                        entries.stream()
-                                .filter(entry -> !entry.rulesFingerprint().equals(rulesFingerprint)))
-                .limit(MAX_ENTRY_COUNT)
+        return new TokenPolicyHistory(entries.stream()
+                        .filter(entry -> !entry.rulesFingerprint().equals(rulesFingerprint))
+                        .toList())
+                .withPendingPolicy(rulesFingerprint, policy);
+    }
+
+    /** Adds {@code policy} to the policies of {@code rulesFingerprint}, because its deployment can still be discarded. */
+    TokenPolicyHistory withPendingPolicy(String rulesFingerprint, TokenPolicy policy) {
+        List<DeployedPolicy> allEntries = Stream.concat(
+                        Stream.of(new DeployedPolicy(rulesFingerprint, policy)), entries.stream())
+                .distinct()
+                .toList();
+        Set<String> retainedFingerprints = allEntries.stream()
+                .map(DeployedPolicy::rulesFingerprint)
+                .distinct()
+                .limit(MAX_FINGERPRINT_COUNT)
+                .collect(Collectors.toSet());
+        return new TokenPolicyHistory(allEntries.stream()
+                .filter(entry -> retainedFingerprints.contains(entry.rulesFingerprint()))
                 .toList());
     }
 

@@ -151,6 +151,34 @@ class DeploymentSequenceTest {
         assertThat(listVersionsOpenTo("contractors")).containsExactly(2, 3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void doesNotOpenPreviousRulesToAudienceOfDiscardedDeployment(boolean isAborted) {
+        deployRules("restricted", "north", "contractors");
+        runSeconds(100);
+        deployRules("good", "north", "contractors");
+        if (isAborted) {
+            applyAction("abort");
+        } else {
+            deployRules("corrected", "north", "contractors");
+        }
+        runSeconds(100);
+
+        assertThatThrownBy(() -> deployRules("good")).hasMessageContaining("must name its values");
+    }
+
+    @Test
+    void opensPreviousRulesToAudienceOfTheirLastActivation() {
+        for (String column : List.of("restricted", "good", "later")) {
+            deployRules(column, "north", "contractors");
+            runSeconds(100);
+        }
+
+        deployRules("good");
+
+        assertThat(listVersionsOpenTo("contractors")).containsExactly(4, 5);
+    }
+
     @Test
     void keepsRemovedAudienceRemovedWhenPreviousRulesAreDeployed() {
         deployRules("good", "north", "contractors");

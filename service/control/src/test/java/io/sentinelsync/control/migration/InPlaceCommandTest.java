@@ -228,6 +228,25 @@ class InPlaceCommandTest {
     }
 
     @Test
+    void opensPreviousRulesToAudienceOfHeldChangeOnlyAtItsConfirmation() {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("typo");
+        applyAction("confirm");
+        List<String> audiences = List.of("north", "mobile");
+        ruleSets.deployRules("north", createRequest("second", audiences, false), 0);
+        metadata.update(new RuleSetState(getState().tokenPolicy(), getState().getLatestVersion(), null, 0)::writeTo)
+                .join();
+        ruleSets.deployRules("north", createRequest("typo", audiences, false), 0);
+        applyAction("abort");
+
+        assertThatThrownBy(() -> deployRules("typo")).hasMessageContaining("must name its values");
+
+        ruleSets.deployRules("north", createRequest("typo", audiences, false), 0);
+        applyAction("confirm");
+        assertThat(getState().active().rulesText()).contains("typo");
+    }
+
+    @Test
     void keepsPolicyOfEarlierRevisionUntilTheLaterOneIsPublished() {
         setFeatureLevel(FeatureLevel.LEVEL_5);
         deployRules("second");
