@@ -207,7 +207,8 @@ final class CheckpointTransfer {
             return announceCheckpoint(summaries);
         }
         var found = new BucketSummary[cursors.size()];
-        long minimumCheckpointId = session.getMinimumCheckpointId();
+        long minimumCheckpointId = Math.max(
+                session.getMinimumCheckpointId(), session.getMarkers().getReportedCheckpointId(point.streamId()));
         List<Integer> missingIndexes = new ArrayList<>();
         for (int index = 0; index < found.length; index++) {
             BucketCursor cursor = cursors.get(index);

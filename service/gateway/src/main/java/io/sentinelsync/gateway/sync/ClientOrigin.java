@@ -12,13 +12,13 @@ import java.util.Set;
  * The streams from which a connecting client has downloaded, according to its bucket names. Those are the client's input,
  * so they may delay its first checkpoint, but never select a stream.
  *
- * @param highestOpId the highest position in a bucket of those streams other than {@link OriginMarkers}, or 0
+ * @param highestOpId the highest position in a bucket of those streams, including {@link OriginMarkers}, or 0
  */
 record ClientOrigin(boolean hasBuckets, Set<String> streamIds, long highestOpId) {
     static ClientOrigin fromPositions(Map<String, Long> positions) {
         Map<String, Long> opIdsByStream = new HashMap<>();
-        positions.forEach((name, opId) -> BucketState.findStreamPrefix(name)
-                .ifPresent(id -> opIdsByStream.merge(id, OriginMarkers.isMarker(name) ? 0 : opId, Math::max)));
+        positions.forEach((name, opId) ->
+                BucketState.findStreamPrefix(name).ifPresent(id -> opIdsByStream.merge(id, opId, Math::max)));
         return new ClientOrigin(
                 !positions.isEmpty(),
                 opIdsByStream.keySet(),

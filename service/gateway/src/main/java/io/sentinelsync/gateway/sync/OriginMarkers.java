@@ -1,6 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.protocol.CheckpointLine;
 import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.gateway.protocol.SyncLine;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +39,9 @@ final class OriginMarkers {
 
     private static final int LOWEST_PRIORITY = 3;
 
+    /** The position of a reported marker is the ID of a checkpoint that its stream has announced to the client. */
+    private final Map<StreamId, Long> reportedCheckpointIds;
+
     /** The markers that the client has once it has read all lines. */
     private List<String> storedNames;
 
@@ -48,6 +53,16 @@ final class OriginMarkers {
                 .map(Map.Entry::getKey)
                 .limit(MAX_REPORTED_COUNT)
                 .toList());
+        reportedCheckpointIds = Map.copyOf(storedNames.stream()
+                .collect(Collectors.toMap(
+                        name -> StreamId.parse(name.substring(0, name.indexOf('#'))),
+                        name -> positions.getOrDefault(name, 0L),
+                        Math::max)));
+    }
+
+    /** Returns the highest position that the client reported in a marker of {@code streamId}, or 0. */
+    long getReportedCheckpointId(StreamId streamId) {
+        return reportedCheckpointIds.getOrDefault(streamId, 0L);
     }
 
     static boolean isMarker(String bucketName) {

@@ -323,6 +323,31 @@ class AdmissionTest {
         assertThat(readClientsAhead()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"#~empty", "#~unconfirmed-0000000000000001"})
+    void withholdsCheckpointBelowPositionOfOriginMarker(String markerSuffix) {
+        long seenCheckpointId = cluster.bumpSentinel();
+        ana.client.addForeignBucket(firstStream.getId() + markerSuffix, seenCheckpointId);
+
+        connectClient();
+        assertThat(ana.receivedWrites).isEmpty();
+        assertThat(readClientsAhead()).contains(new ClientsAhead("default", 1, "ana", seenCheckpointId));
+
+        long expectedId = simulation.publishCheckpoint();
+        assertThat(ana.client.getCheckpointId()).isEqualTo(expectedId);
+        assertThat(readClientsAhead()).isEmpty();
+    }
+
+    @Test
+    void ignoresPositionOfOriginMarkerOfAnotherCluster() {
+        ana.client.addForeignBucket(new StreamId(1L << 45) + "#~empty", 1L << 60);
+
+        connectClient();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getRows()).containsKey("jobs/1");
+    }
+
     @Test
     void reportsClientAheadUntilItDisconnects() {
         ana.client.addForeignBucket(firstStream.getId() + "#jobs", 1L << 60);
