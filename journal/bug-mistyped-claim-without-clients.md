@@ -11,5 +11,8 @@
   deployment in which an existing table depends on a claim or parameter that the current rules do not read. `UserLossesTest.reportsMistypedClaimIfNoGatewayKnowsAUser`
   and `reports*WithoutUsers` failed without it. A correct new claim needs `confirm` in that state, also in a cluster that never had clients.
   Another independent model tester showed that it ignored the keys of a nested claim, which it now compares too.
-- **Limits.** Without users, a renamed sync stream passes, and so does a wrong claim that another rule already reads.
-  So does a key that is read through `json_each` or another function (`reportsMistypedKeyOfFunctionResultWithoutUsers` is expected to fail).
+- **Third fix.** An independent model tester showed that a key passed if it was read through `json_each` or another function, because only chains of extractions from a parameter
+  were compared. Now every extraction in a request's selection is, and every expression on `json_keys` or on the `key` of `json_each`. A renamed sync stream is held too if no
+  sampled user subscribes to it. `reportsMistypedKeyOfFunctionResultWithoutUsers`, `reportsOnlyMistypedKeyOfIteratedClaimWithoutUsers` and
+  `reportsMistypedStreamNameWithoutSubscribers` failed without it. An intended rename needs `confirm` in that state, and so does a known key that is read through another function.
+- **Limits.** Without users, a wrong claim that another rule already reads passes, and so does a misspelled value with which a claim is compared.

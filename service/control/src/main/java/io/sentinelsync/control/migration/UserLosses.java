@@ -22,6 +22,7 @@ import io.sentinelsync.rules.plan.Operator;
 import io.sentinelsync.rules.plan.Plan;
 import io.sentinelsync.rules.plan.Resolver;
 import io.sentinelsync.rules.plan.RowQuery;
+import io.sentinelsync.rules.plan.Selection;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class UserLosses {
     /** Ends the comparison early if the users have very many buckets each. */
     private static final int MAX_BUCKET_COUNT = 100_000;
+
+    private static final Set<Operator> EXTRACTION_OPERATORS = Set.of(
+            Operator.EXTRACT_VALUE, Operator.EXTRACT_JSON, Operator.LEGACY_EXTRACT_VALUE, Operator.LEGACY_EXTRACT_JSON);
 
     /** One version of a rule set. */
     record Version(CompiledRules rules, BucketContents contents) {}
@@ -127,9 +131,12 @@ final class UserLosses {
      * part under {@code serving} counts as lost if the user has no row of it under {@code candidate} and its queries have changed.
      */
     static List<String> describeLosses(List<RequestContext> users, Version serving, Version candidate) {
+        List<String> reasons = new ArrayList<>(describeUncheckedStreams(
+                users, serving.rules(), candidate.rules().getPlan()));
         if (users.isEmpty()) {
-            return describeUncheckedParameters(
-                    serving.rules(), candidate.rules().getPlan());
+            reasons.addAll(describeUncheckedParameters(
+                    serving.rules(), candidate.rules().getPlan()));
+            return reasons;
         }
         Multiset<UserGroup> members = HashMultiset.create();
         Multiset<UserGroup> losers = HashMultiset.create();
@@ -174,7 +181,7 @@ final class UserLosses {
                                         group.table(),
                                         group.bucketPrefix(),
                                         losers.count(group))));
-        List<String> reasons = new ArrayList<>(lossesByTable.values());
+        reasons.addAll(lossesByTable.values());
         if (!failures.isEmpty()) {
             reasons.add("Of %d sampled users, %d could no longer sync: %s"
                     .formatted(userCount, failures.size(), failures.get(0)));
@@ -187,13 +194,7 @@ final class UserLosses {
      * serving} does not read. Only a user's request can show that its name is correct.
      */
     private static List<String> describeUncheckedParameters(CompiledRules serving, Plan candidate) {
-        Set<String> prefixes = new HashSet<>();
-        for (Plan.BucketSource source : candidate.sources()) {
-            CollectionPattern tables = source.query().getTablePattern();
-            if (tables.isPrefix() || serving.namesTable(new OutputTable(tables.name(), false))) {
-                prefixes.add(source.prefix());
-            }
-        }
+        Set<String> prefixes = listPrefixesOfExistingTables(serving, candidate);
         Set<String> parameters = listParameters(candidate, prefixes::contains);
         parameters.removeAll(listParameters(serving.getPlan(), prefix -> true));
         // Every accepted token has this claim.
@@ -205,36 +206,101 @@ final class UserLosses {
                                 .formatted(String.join(", ", parameters)));
     }
 
-    /** Returns the claims and parameters that the grants of the buckets with {@code isSelectedPrefix} read. */
+    /**
+     * Returns a sentence if {@code candidate} omits a sync stream to which none of {@code users} subscribes, and grants a
+     * table of {@code serving} through a new one. Only a subscription can show which of the two names clients use.
+     */
+    private static List<String> describeUncheckedStreams(
+            List<RequestContext> users, CompiledRules serving, Plan candidate) {
+        Set<String> removedNames = listSubscriptionNames(serving.getPlan(), prefix -> true);
+        candidate.definitions().forEach(definition -> removedNames.remove(definition.name()));
+        users.forEach(user -> user.subscriptions().forEach(subscription -> removedNames.remove(subscription.stream())));
+        Set<String> addedNames =
+                listSubscriptionNames(candidate, listPrefixesOfExistingTables(serving, candidate)::contains);
+        serving.getPlan().definitions().forEach(definition -> addedNames.remove(definition.name()));
+        return removedNames.isEmpty() || addedNames.isEmpty()
+                ? List.of()
+                : List.of(
+                        "The sync streams %s would be removed, and %s added. No sampled user subscribes to the removed ones, so a misspelled name cannot be detected."
+                                .formatted(removedNames, addedNames));
+    }
+
+    /** Returns the sync streams that grant buckets with {@code isSelectedPrefix} depending on a subscription to their name. */
+    private static Set<String> listSubscriptionNames(Plan plan, Predicate<String> isSelectedPrefix) {
+        return plan.definitions().stream()
+                .filter(definition -> definition.grants().stream()
+                        .anyMatch(grant -> isSelectedPrefix.test(grant.prefix())
+                                && (!definition.isDefault() || readsSubscription(grant))))
+                .map(Plan.Definition::name)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static boolean readsSubscription(Plan.Grant grant) {
+        return streamRequestSelections(grant)
+                .flatMap(Selection::streamNodes)
+                .anyMatch(node -> node instanceof Expr.Parameter parameter
+                        && parameter.kind() == Expr.ParameterKind.SUBSCRIPTION);
+    }
+
+    /** Returns the prefixes of the buckets of {@code candidate} that can have a table of {@code serving}. */
+    private static Set<String> listPrefixesOfExistingTables(CompiledRules serving, Plan candidate) {
+        Set<String> prefixes = new HashSet<>();
+        for (Plan.BucketSource source : candidate.sources()) {
+            CollectionPattern tables = source.query().getTablePattern();
+            if (tables.isPrefix() || serving.namesTable(new OutputTable(tables.name(), false))) {
+                prefixes.add(source.prefix());
+            }
+        }
+        return prefixes;
+    }
+
+    /** Returns the claims and parameters, and the keys in them, that the grants of the buckets with {@code isSelectedPrefix} read. */
     private static Set<String> listParameters(Plan plan, Predicate<String> isSelectedPrefix) {
         return plan.definitions().stream()
                 .flatMap(definition -> definition.grants().stream())
                 .filter(grant -> isSelectedPrefix.test(grant.prefix()))
-                .flatMap(grant -> grant.resolver().steps().stream())
-                .flatMap(step -> step instanceof Resolver.RequestStep request
-                        ? request.selection().streamNodes()
-                        : Stream.empty())
-                .filter(UserLosses::isParameterAccess)
-                .map(Expr::toString)
+                .flatMap(UserLosses::streamRequestSelections)
+                .flatMap(selection -> selection
+                        .streamNodes()
+                        .filter(UserLosses::isParameterAccess)
+                        .map(node -> formatAccess(node, selection)))
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Edition 1 reads a parameter with an operator on the whole request object, whose path is empty. */
+    private static Stream<Selection> streamRequestSelections(Plan.Grant grant) {
+        return grant.resolver().steps().stream()
+                .flatMap(step ->
+                        step instanceof Resolver.RequestStep request ? Stream.of(request.selection()) : Stream.empty());
+    }
+
+    /** Returns whether {@code node}, a part of a request's selection, selects a value by its name. */
     private static boolean isParameterAccess(Expr node) {
-        if (node instanceof Expr.Call extraction
-                && Set.of(
-                                Operator.EXTRACT_VALUE,
-                                Operator.EXTRACT_JSON,
-                                Operator.LEGACY_EXTRACT_VALUE,
-                                Operator.LEGACY_EXTRACT_JSON)
-                        .contains(extraction.operator())
-                && isParameterAccess(extraction.arguments().get(0))) {
-            return true;
+        if (node instanceof Expr.Call call) {
+            // Edition 1 reads a parameter with an operator on the whole request object, whose path is empty.
+            return EXTRACTION_OPERATORS.contains(call.operator())
+                    || call.arguments().stream().anyMatch(UserLosses::yieldsKeys)
+                    || (call.arguments().get(0) instanceof Expr.Parameter object
+                            && object.path().isEmpty());
         }
+        return node instanceof Expr.Parameter parameter && !parameter.path().isEmpty();
+    }
+
+    private static boolean yieldsKeys(Expr node) {
         return node instanceof Expr.Call call
-                ? call.arguments().get(0) instanceof Expr.Parameter object
-                        && object.path().isEmpty()
-                : node instanceof Expr.Parameter parameter && !parameter.path().isEmpty();
+                ? call.operator() == Operator.JSON_KEYS
+                : node instanceof Expr.Field field && field.name().equals("key");
+    }
+
+    /** Identifies each {@code json_each} in {@code node} by its argument, because its index is local to {@code selection}. */
+    private static String formatAccess(Expr node, Selection selection) {
+        String text = node.toString();
+        for (Expr leaf : node.streamNodes().distinct().toList()) {
+            if (leaf instanceof Expr.Field field && field.source() != Expr.DOCUMENT_SOURCE) {
+                String argument = formatAccess(selection.arrays().get(field.source() - 1), selection);
+                text = text.replace(field.toString(), "json_each(%s).%s".formatted(argument, field.name()));
+            }
+        }
+        return text;
     }
 
     /** Returns whether {@code candidate} keeps every query and lookup through which {@code serving} can grant rows of {@code table}. */

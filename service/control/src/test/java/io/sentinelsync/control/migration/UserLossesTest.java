@@ -17,6 +17,7 @@ import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -24,7 +25,7 @@ import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UserLossesTest {
     private static final int USER_COUNT = 20;
@@ -92,9 +93,6 @@ class UserLossesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only keys that are read directly from a parameter are compared.",
-            withExceptions = AssertionError.class)
     void reportsMistypedKeyOfFunctionResultWithoutUsers() {
         String rules =
                 RULES.replace("auth.parameter('employee')", "ifnull(auth.parameter('employee'), '{}') ->> 'name'");
@@ -102,6 +100,52 @@ class UserLossesTest {
         assertThat(UserLosses.describeLosses(
                         List.of(), createVersion(rules), createVersion(rules.replace("'name'", "'nmae'"))))
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "owner IN (SELECT value ->> 'name' FROM json_each(auth.parameter('teams')))",
+                "owner IN (SELECT json_extract(value, '$.name') FROM json_each(auth.parameter('teams')))",
+                "owner IN (SELECT value FROM json_each(auth.parameter('teams')) WHERE key = 'name')",
+                "'name' IN json_keys(auth.parameter('teams'))"
+            })
+    void reportsOnlyMistypedKeyOfIteratedClaimWithoutUsers(String condition) {
+        String rules = RULES.replace("owner = auth.parameter('employee')", condition);
+        String extendedRules = rules.replace("FROM catalog", "FROM catalog WHERE " + condition);
+
+        assertThat(UserLosses.describeLosses(
+                        List.of(), createVersion(rules), createVersion(rules.replace("name'", "nmae'"))))
+                .singleElement()
+                .asString()
+                .contains("nmae", "teams");
+        assertThat(UserLosses.describeLosses(List.of(), createVersion(rules), createVersion(extendedRules)))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 1"})
+    void reportsMistypedStreamNameWithoutSubscribers(boolean isAutoSubscribed, int userCount) {
+        String rules = RULES.replace("stock:", "stock:\n    auto_subscribe: " + isAutoSubscribed);
+        var user = new RequestContext("{\"sub\": \"u1\"}", "{}", true, List.of());
+
+        assertThat(UserLosses.describeLosses(
+                        Collections.nCopies(userCount, user),
+                        createVersion(rules),
+                        createVersion(rules.replace("stock:", "stok:"))))
+                .singleElement()
+                .asString()
+                .contains("[stock]", "[stok]");
+    }
+
+    @Test
+    void acceptsAddedOrRemovedStreamWithoutUsers() {
+        UserLosses.Version extended = createVersion(RULES + "  all_parts: {query: SELECT _id AS id FROM parts}");
+
+        assertThat(UserLosses.describeLosses(List.of(), createVersion(RULES), extended))
+                .isEmpty();
+        assertThat(UserLosses.describeLosses(List.of(), extended, createVersion(RULES)))
+                .isEmpty();
     }
 
     @Test
