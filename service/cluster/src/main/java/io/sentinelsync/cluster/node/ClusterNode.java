@@ -171,7 +171,7 @@ public final class ClusterNode implements AutoCloseable {
         }
     }
 
-    /** Only a node that drops the replicator role is refused without reachable peers, so no other waits for the probes. */
+    /** Only a node that drops a role is refused without reachable peers, so no other waits for the probes. */
     private void registerNode() {
         try {
             writeRegistration(Set.of());

@@ -95,6 +95,9 @@ public final class Membership {
                 if (existing.hasRole(Role.REPLICATOR) && !settings.roles().contains(Role.REPLICATOR)) {
                     checkStreamsKeepMajority(metadataView, existing.id(), reachableNodeIds);
                 }
+                if (existing.hasRole(Role.STORAGE) && !settings.roles().contains(Role.STORAGE)) {
+                    checkStorageNodeRemains(metadataView, existing.id());
+                }
                 record = existing.lifecycle() == NodeLifecycle.REMOVING
                         ? existing.withSupportedFeatureLevel(FeatureLevel.LATEST)
                         : record.withLifecycle(existing.lifecycle()).withFailed(existing.failed());
@@ -130,6 +133,19 @@ public final class Membership {
                         """.formatted(
                                 nodeId, placement.streamId(), Lists.transform(placement.members(), Member::id)));
             }
+        }
+    }
+
+    /** Fails if the cluster has a stream, and no node other than {@code nodeId} can store its partitions. */
+    private static void checkStorageNodeRemains(MetadataView metadataView, NodeId nodeId) {
+        if (!metadataView.list(StreamPlacement.TABLE).isEmpty()
+                && metadataView.list(NodeRecord.TABLE).stream()
+                        .noneMatch(node ->
+                                !node.id().equals(nodeId) && node.hasRole(Role.STORAGE) && !node.needsReplacement())) {
+            throw new ServiceException(ClusterError.NODE_REMOVAL_REFUSED, """
+                    nodeId=%s cannot start without role=storage, because it is the last node with that role. \
+                    Remedy: start it with that role, add another storage node, and wait until status reports no problem.\
+                    """.formatted(nodeId));
         }
     }
 

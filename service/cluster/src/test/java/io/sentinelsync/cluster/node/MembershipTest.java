@@ -94,6 +94,24 @@ class MembershipTest {
                 .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
     }
 
+    @Test
+    void refusesStartWithoutStorageRoleOnlyForLastStorageNodeOfClusterWithStreams() {
+        IntStream.of(0, 1, 2).forEach(this::registerNode);
+        IntStream.of(0, 1, 2).forEach(index -> registerNode(index, Set.of(Role.REPLICATOR)));
+        IntStream.of(0, 1).forEach(this::registerNode);
+        placeStream(founders);
+        registerNode(1, Set.of(Role.REPLICATOR));
+
+        assertThatThrownBy(() -> registerNode(0, Set.of(Role.REPLICATOR)))
+                .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_REMOVAL_REFUSED));
+
+        registerNode(2);
+        registerNode(0, Set.of(Role.REPLICATOR));
+        assertThat(metadata.list(NodeRecord.TABLE))
+                .map(node -> node.hasRole(Role.STORAGE))
+                .containsExactly(false, false, true);
+    }
+
     private void placeStream(List<Member> members) {
         var streamId = new StreamId(1);
         var changes = new MetadataChanges();
