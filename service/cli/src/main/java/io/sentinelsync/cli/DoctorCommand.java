@@ -5,6 +5,7 @@ import io.sentinelsync.cli.options.InputFiles;
 import io.sentinelsync.cli.status.TextTable;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.server.SourceOwnerCheck;
 import io.sentinelsync.server.config.NodeConfig;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Finding;
@@ -68,6 +69,11 @@ final class DoctorCommand implements Callable<Integer> {
                     config.cluster().roles().contains(Role.REPLICATOR)
                             ? OptionalLong.of(nodeChecker.computeSpoolBytes())
                             : OptionalLong.empty()));
+            // Without this finding, a read of the sentinel would repeat an error that is already listed.
+            if (findings.stream()
+                    .anyMatch(finding -> finding.check().equals("permissions") && finding.severity() == Severity.OK)) {
+                findings.add(SourceOwnerCheck.checkOwner(source, config.cluster()));
+            }
         }
         var table = new TextTable("RESULT", "CHECK", "DETAIL");
         for (Finding finding : findings) {

@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
  * through linearizable reads, one at a time; a long poll on the leader triggers one after each change.
  */
 public final class ReplicatedMetadata implements Metadata, AutoCloseable {
+    private static final String COPY_FILE_NAME = "copy";
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedMetadata.class);
     private static final Backoff CONFLICT_BACKOFF =
             Backoff.createExponential(Duration.ofMillis(2), 2, Duration.ofMillis(200));
@@ -71,7 +72,7 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
             throws IOException {
         this.nodeId = nodeId;
         this.onFatalError = onFatalError;
-        copyFile = directory.resolve("copy");
+        copyFile = directory.resolve(COPY_FILE_NAME);
         copy = MetadataFile.readFile(copyFile).image();
         rpc.setRequiredFeatureLevel(() -> getView().getFeatureLevel().value());
         client = new MetadataClient(rpc, () -> copy, this::recordReportedVoters);
@@ -88,6 +89,11 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
             server.openLog(founders, false);
         }
         followLeader();
+    }
+
+    /** Returns the cluster ID of the copy in {@code directory}, or 0 if it is missing or damaged. Its node may be running. */
+    public static long readStoredClusterId(Path directory) throws IOException {
+        return MetadataFile.readFile(directory.resolve(COPY_FILE_NAME)).image().clusterId();
     }
 
     @Override

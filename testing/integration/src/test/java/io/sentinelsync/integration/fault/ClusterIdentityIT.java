@@ -9,10 +9,12 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.integration.CommandResult;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.simulator.Fault;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +27,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The owner of the source, and checkpoint IDs after the loss of the logs or the metadata that recorded them (P4). */
 class ClusterIdentityIT extends FaultClusterFixture {
+    private Path ownerDirectory;
+
     ClusterIdentityIT() {
         super(1);
+    }
+
+    @Override
+    LocalClusterSettings createSettings(Path directory) throws IOException {
+        ownerDirectory = directory;
+        return super.createSettings(directory);
     }
 
     @Test
@@ -45,6 +55,22 @@ class ClusterIdentityIT extends FaultClusterFixture {
         confirmEdit();
         assertThat(getSentinels().find().first().get("epoch")).isEqualTo(epoch);
         assertThat(countResnapshots()).isZero();
+    }
+
+    @Test
+    void reportsOwnerOfSourceInDoctor(@TempDir Path directory) throws IOException {
+        String command = "doctor --directory " + directory;
+        Path copyFile = directory.resolve("node-1/data/metadata/copy");
+        try (LocalCluster newcomer = startClusterOnSource(directory)) {
+            await().atMost(TIMEOUT).until(() -> Files.exists(copyFile));
+            checkRefusal(newcomer, "SOURCE_OWNED");
+
+            assertThat(CommandResult.runFailingCommand(command)).containsPattern("ERROR +owner");
+        }
+        Files.delete(copyFile);
+        assertThat(CommandResult.runCommand(command)).containsPattern("WARNING +owner");
+        assertThat(CommandResult.runCommand("doctor --directory " + ownerDirectory))
+                .containsPattern("OK +owner");
     }
 
     @Test
