@@ -120,7 +120,8 @@ final class StreamRouter {
         session.startSync(
                 routedView,
                 minimumCheckpointId,
-                needsCutover(origin, routedView) || (origin.hasBuckets() && mayHaveBypassed(session, routedView)));
+                needsCutover(origin, routedView, minimumCheckpointId)
+                        || (origin.hasBuckets() && mayHaveBypassed(session, routedView)));
     }
 
     /**
@@ -144,13 +145,15 @@ final class StreamRouter {
     /**
      * A high checkpoint ID does not show that the stream has noticed a rename without events. A committed request does,
      * because a catalog check follows its bump. A deleted stream has confirmed nothing above the rule set's lower bound, so
-     * any request from that ID on suffices for its clients.
+     * any request from that ID on suffices for its clients. A position above {@code minimumCheckpointId} is from a stream that no
+     * bound covers, because the metadata was restored or another cluster ran it.
      */
-    private boolean needsCutover(ClientOrigin origin, StreamView routedView) {
+    private boolean needsCutover(ClientOrigin origin, StreamView routedView, long minimumCheckpointId) {
         return origin.streamIds().stream()
                 .map(StreamId::parse)
                 .filter(streamId -> !streamId.equals(routedView.getStreamId()))
                 .anyMatch(streamId -> views.containsKey(streamId)
+                        || origin.highestOpId() > minimumCheckpointId
                         || routedView.getLastRequestCheckpointId() < routing.checkpointLowerBound());
     }
 

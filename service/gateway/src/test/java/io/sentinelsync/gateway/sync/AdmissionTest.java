@@ -349,6 +349,18 @@ class AdmissionTest {
     }
 
     @Test
+    void withholdsLowerCheckpointFromClientOfStreamThatRestoredMetadataLacks() {
+        long opId = cluster.bumpSentinel();
+        ana.client.addForeignBucket(new StreamId(1L << 45) + "#jobs", opId);
+
+        connectClient();
+        assertThat(ana.client.getRows()).isEmpty();
+
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getCheckpointId()).isGreaterThanOrEqualTo(opId);
+    }
+
+    @Test
     void reportsClientAheadUntilItDisconnects() {
         ana.client.addForeignBucket(firstStream.getId() + "#jobs", 1L << 60);
         connectClient();

@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ClockCounter;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -91,9 +93,21 @@ final class SourceTakeover {
                 ? RepairPlanner.adoptValue(document.getCheckpointCounter()) + SentinelEpoch.MIN_RESERVED_COUNTERS
                 : 0;
         long usedCounter = Math.max(clockCounter, Math.max(exported.ceiling(), sentinelBound));
-        SentinelEpoch next = SentinelEpoch.readFrom(metadata.update((metadataView, changes) -> changes.put(
-                        SentinelEpoch.KEY,
-                        SentinelEpoch.readFrom(metadataView).createSuccessor(usedEpoch, usedCounter)))
+        boolean hasOtherOwner = guard.findOwnerRefusal().isPresent();
+        SentinelEpoch next = SentinelEpoch.readFrom(metadata.update((metadataView, changes) -> {
+                    SentinelEpoch successor =
+                            SentinelEpoch.readFrom(metadataView).createSuccessor(usedEpoch, usedCounter);
+                    changes.put(SentinelEpoch.KEY, successor);
+                    if (hasOtherOwner) {
+                        // Clients can hold that owner's checkpoints, so they wait for the re-snapshot (I7).
+                        long lowerBound = CheckpointIds.fromCounter(successor.firstCounter() - 1);
+                        for (RuleSetRecord ruleSet : metadataView.list(RuleSetRecord.TABLE)) {
+                            changes.put(
+                                    RuleSetRecord.TABLE.getKey(ruleSet.name()),
+                                    ruleSet.withLowerBoundAtLeast(lowerBound));
+                        }
+                    }
+                })
                 .join());
         SentinelOwner owner = guard.getOwner();
         // A sentinel writer installs the epoch, unless the guard stops it. It then finds this write and records it.

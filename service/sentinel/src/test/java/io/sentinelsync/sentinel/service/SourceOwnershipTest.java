@@ -6,11 +6,14 @@ import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -148,6 +151,28 @@ class SourceOwnershipTest {
 
         assertThat(newcomer.writeBump().counter()).isGreaterThan(ownerCounter + 1);
         owner.checkRefused(SentinelError.SOURCE_OWNED, "clusterId=fffffffffffffffe,");
+    }
+
+    @ParameterizedTest(name = "isDisplaced={0}")
+    @ValueSource(booleans = {true, false})
+    void withholdsEarlierCheckpointsOnlyAfterTakeoverFromAnotherOwner(boolean isDisplaced) {
+        var ruleSet = new RuleSetRecord("default", TokenPolicy.ofAudience("app"), new StreamId(1), null, 0, 0, 0);
+        var key = RuleSetRecord.TABLE.getKey(ruleSet.name());
+        owner.metadata.update((metadataView, changes) -> changes.put(key, ruleSet));
+        long servedId = owner.writeBump().getCheckpointId();
+        if (isDisplaced) {
+            newcomer.takeOverSource(SentinelEpoch.NONE, true, () -> {});
+            servedId = newcomer.writeBump().getCheckpointId();
+        }
+
+        owner.takeOverSource(SentinelEpoch.NONE, false, () -> {});
+
+        long lowerBound = owner.metadata.getView().get(key).orElseThrow().checkpointLowerBound();
+        if (isDisplaced) {
+            assertThat(lowerBound).isBetween(servedId, owner.writeBump().getCheckpointId() - 1);
+        } else {
+            assertThat(lowerBound).isZero();
+        }
     }
 
     @Test

@@ -1,0 +1,8 @@
+# A cluster that took its source back served its old checkpoint
+
+- **Found by** an independent model tester.
+- **Symptom.** Cluster B replaced cluster A and confirmed an edit. After `cluster take-over` on A, clients got A's checkpoint from before B until the re-snapshot ended, which reverted the edit.
+- **Cause.** The takeover raised the counter above the other owner's, but left the lower bound of admission unchanged.
+- **Fix.** A takeover from another owner raises each rule set's lower bound to the start of the new epoch, in the same update of the metadata.
+- **Test.** `SourceOwnershipTest.withholdsEarlierCheckpointsOnlyAfterTakeoverFromAnotherOwner`. Both variants of the tester's script pass.
+- **Cost.** Clients, which the displaced cluster was refusing, get no checkpoint until the re-snapshot is published.
