@@ -55,13 +55,17 @@ public final class RuleSetRestore {
         List<RestoredVersion> restored = new ArrayList<>();
         for (RuleSetRecord routing : backup.list(RuleSetRecord.TABLE)) {
             String name = routing.name();
-            if (current.get(RuleSetRecord.TABLE.getKey(name)).isPresent()) {
+            RuleSetState state = readState(backup, name);
+            Integer requestedVersion = requestedVersions.get(name);
+            Optional<RuleSetState> existing = RuleSetState.findIn(current, name);
+            if (existing.isPresent()) {
+                Optional<StreamRecord> exported =
+                        requestedVersion == null ? findFinalVersion(state) : findVersion(state, requestedVersion);
+                checkNotOutdated(existing.get(), exported.orElse(state.active()));
                 continue;
             }
-            RuleSetState state = readState(backup, name);
             List<Integer> versions =
                     state.listVersions().stream().map(StreamRecord::version).toList();
-            Integer requestedVersion = requestedVersions.get(name);
             StreamRecord stream = (requestedVersion == null
                             ? findFinalVersion(state)
                                     .filter(version ->
@@ -98,6 +102,17 @@ public final class RuleSetRestore {
                             .toList()));
         }
         return restored;
+    }
+
+    /** Throws if {@code existing} precedes {@code exported}, as after a restore of the nodes from older backups. */
+    private static void checkNotOutdated(RuleSetState existing, StreamRecord exported) {
+        if (existing.listVersions().stream()
+                .allMatch(stream -> stream.version() < exported.version()
+                        && !stream.rulesText().equals(exported.rulesText()))) {
+            throw createRefusal(
+                    "The cluster has earlier rules of ruleSet=%s than the export's version=%d, and a restore replaces no rule set. Remedy: deploy that version and its audience with `rules deploy`, and repeat the command."
+                            .formatted(exported.ruleSet(), exported.version()));
+        }
     }
 
     /** Returns the tokens that {@code stream} accepts once the other versions are discarded, or empty if there are none. */

@@ -1,6 +1,7 @@
 package io.sentinelsync.control.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
@@ -43,5 +44,25 @@ class RuleSetRestoreTest {
                 .containsExactly(new RuleSetRecord("field", POLICY, newId, null, 0, 0, 99));
         assertThat(RuleSetRestore.restoreRuleSets(backup, Map.of(), restored, new MetadataChanges()))
                 .isEmpty();
+    }
+
+    @Test
+    void refusesExportOnlyIfItHasLaterRulesThanTheExistingRuleSet() {
+        MetadataView earlier = createMetadata(1, RULES);
+        MetadataView later = createMetadata(2, RULES.replace("title", "note"));
+
+        assertThatThrownBy(() -> RuleSetRestore.restoreRuleSets(later, Map.of(), earlier, new MetadataChanges()))
+                .hasMessageContainingAll("ruleSet=field", "version=2", "rules deploy");
+        assertThat(RuleSetRestore.restoreRuleSets(earlier, Map.of(), later, new MetadataChanges()))
+                .isEmpty();
+        assertThat(RuleSetRestore.restoreRuleSets(createMetadata(3, RULES), Map.of(), earlier, new MetadataChanges()))
+                .isEmpty();
+    }
+
+    private static MetadataView createMetadata(int version, String rulesText) {
+        var records = new MetadataChanges();
+        new RuleSetState(POLICY, new StreamRecord(new StreamId(7), "field", version, rulesText, false), null, 0)
+                .writeTo(MetadataView.EMPTY, records);
+        return MetadataView.EMPTY.applyChanges(1, records);
     }
 }

@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.migration.RuleSetRestore;
 import io.sentinelsync.control.migration.RuleSetRestore.RestoredVersion;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Exports the metadata, and restores an export with checkpoints above all that its cluster has issued. Methods block. */
 final class MetadataRestore {
@@ -80,9 +82,16 @@ final class MetadataRestore {
                             RuleSetRestore.restoreRuleSets(backup, requestedVersions, current, changes));
                 })
                 .join();
+        List<String> restoredNames =
+                restoredVersions.stream().map(RestoredVersion::ruleSet).toList();
+        Stream<String> skipMessages = backup.list(RuleSetRecord.TABLE).stream()
+                .map(RuleSetRecord::name)
+                .filter(name -> !restoredNames.contains(name))
+                .map("Rule set %s exists, and keeps its rules and audience."::formatted);
         return new RestoreResult(
-                restoredVersions.stream().map(RestoredVersion::ruleSet).toList(),
-                restoredVersions.stream().map(RestoredVersion::formatMessage).collect(Collectors.joining(" ")));
+                restoredNames,
+                Stream.concat(restoredVersions.stream().map(RestoredVersion::formatMessage), skipMessages)
+                        .collect(Collectors.joining(" ")));
     }
 
     private static Map<String, Integer> parseVersions(String versions) {
