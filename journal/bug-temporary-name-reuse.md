@@ -13,5 +13,5 @@ a listing shows that the name has changed. Reporting every write would restart t
 
 **Cost.** Such a job can cause two scans instead of one. After a permanent rename, up to 1,000 batches each cost a listing, and then the cursor reopens.
 
-**What remains.** Deletes under a name that no longer exists are found only by a probe (`reportsDeleteUnderNameThatNoLongerExists`, expected to fail).
+**What remains.** Deletes under a name that no longer exists needed [a fix of their own](bug-delete-under-temporary-name.md).
 If the name is used again before the cursor has listed the collections in between, an answer can precede the second report.
