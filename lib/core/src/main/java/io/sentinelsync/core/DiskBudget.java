@@ -29,12 +29,18 @@ public final class DiskBudget {
         return Math.min(MAX_RESERVE_BYTES, totalBytes / 8);
     }
 
+    /** Returns the free space at which a low disk of {@code totalBytes} stops being low. */
+    public static long computeRecoveryBytes(long totalBytes) {
+        long reserveBytes = computeReserveBytes(totalBytes);
+        return reserveBytes + reserveBytes / 4;
+    }
+
     /** Each state ends a quarter of the reserve above its threshold, so that the files of one flush do not toggle it. */
     public void recordSpace(long newTotalBytes, long newFreeBytes) {
         totalBytes = newTotalBytes;
         freeBytes = newFreeBytes;
         long reserveBytes = computeReserveBytes(newTotalBytes);
-        isLow = newFreeBytes < reserveBytes + (isLow ? reserveBytes / 4 : 0);
+        isLow = newFreeBytes < (isLow ? computeRecoveryBytes(newTotalBytes) : reserveBytes);
         isExhausted = newFreeBytes < reserveBytes / 2 + (isExhausted ? reserveBytes / 4 : 0);
         measuredWrittenBytes = writtenBytesAtLastSample;
         writtenBytesAtLastSample = writtenBytes.get();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.sentinelsync.control.status.CertificateExpiry;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewaySettings;
@@ -74,7 +75,9 @@ final class NodeChecker {
 
     /** Returns the size that an empty spool could reach now. */
     long computeSpoolBytes() throws IOException {
-        return config.ingest().computeMaxBytes(disk.getTotalSpace(), disk.getUsableSpace());
+        long totalBytes = disk.getTotalSpace();
+        long spaceBytes = DiskBudget.computeSpoolSpaceBytes(totalBytes, disk.getUsableSpace(), 0);
+        return config.ingest().computeMaxBytes(totalBytes, spaceBytes);
     }
 
     private void checkDisk() throws IOException {

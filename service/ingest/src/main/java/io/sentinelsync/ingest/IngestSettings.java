@@ -2,6 +2,7 @@ package io.sentinelsync.ingest;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.sentinelsync.core.DiskBudget;
 import java.nio.file.Path;
 
 /**
@@ -19,11 +20,17 @@ public record IngestSettings(Path directory, String database, double diskPercent
 
     /**
      * Returns the spool's size limit. A full disk stops the node, so the spool also leaves a part of {@code
-     * availableBytes}, the free space plus its own files.
+     * spaceBytes}, the result of {@link DiskBudget#computeSpoolSpaceBytes}.
+     *
+     * <p>Streams stall below the disk reserve and then consume no backlog, so the spool leaves the free space at which that
+     * stall ends. It may still keep its share of half of the reserve, for the streams that other files have stalled.
      */
-    public long computeMaxBytes(long diskBytes, long availableBytes) {
-        return (long) Math.min(
-                (double) diskBytes * diskPercent / 100, (double) availableBytes * Math.max(0.5, diskPercent / 100));
+    public long computeMaxBytes(long diskBytes, long spaceBytes) {
+        double share = Math.max(0.5, diskPercent / 100);
+        long maxBytes = (long) Math.min((double) diskBytes * diskPercent / 100, (double) spaceBytes * share);
+        long halfReserveBytes = DiskBudget.computeReserveBytes(diskBytes) / 2;
+        long spareBytes = spaceBytes - DiskBudget.computeRecoveryBytes(diskBytes) + halfReserveBytes;
+        return Math.min(maxBytes, Math.max(spareBytes, (long) ((double) halfReserveBytes * share)));
     }
 
     public static IngestSettings createDefault(Path directory, String database) {
