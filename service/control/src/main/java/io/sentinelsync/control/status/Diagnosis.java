@@ -43,17 +43,25 @@ record Diagnosis(
                 .filter(node -> node.report() != null)
                 .map(NodeView::id)
                 .collect(Collectors.toSet());
+        Set<NodeId> waitingNodes = nodes.stream()
+                .filter(node -> node.report() == null && node.state().equals(NodeView.ISOLATED))
+                .map(NodeView::id)
+                .collect(Collectors.toSet());
         List<GatewayStatistics> gateways = nodes.stream()
                 .flatMap(node -> Stream.ofNullable(node.report()))
                 .flatMap(report -> Stream.ofNullable(report.gateway()))
                 .toList();
         List<Condition> conditions = new ArrayList<>(ruleSetConditions);
         if (!hasQuorum) {
+            int runningCount = reachableNodes.size() + waitingNodes.size();
+            String remedy = runningCount < nodes.size()
+                    ? "Remedy: start or reconnect the others."
+                    : "Remedy, if it lasts: check the nodes' logs.";
             conditions.add(Condition.ofCluster(
                     CRITICAL,
                     Code.NO_QUORUM,
-                    "This node finds no metadata quorum, so clients cannot connect and repairs wait. It reaches %d of %d nodes. Remedy: start or reconnect the others."
-                            .formatted(reachableNodes.size(), nodes.size())));
+                    "This node finds no metadata quorum, so clients cannot connect and repairs wait. It reaches %d of %d nodes. %s"
+                            .formatted(runningCount, nodes.size(), remedy)));
         }
         if (gateways.stream().noneMatch(GatewayStatistics::ready)) {
             conditions.add(
@@ -62,8 +70,8 @@ record Diagnosis(
                             Code.NO_READY_GATEWAY,
                             "No gateway accepts clients: each is drained, unreachable or without its cluster. Remedy: start one, or run `node activate --node ID` for a drained one."));
         }
-        streams.forEach(stream ->
-                conditions.addAll(StreamConditions.listConditions(stream, reachableNodes, !spools.isEmpty())));
+        streams.forEach(stream -> conditions.addAll(
+                StreamConditions.listConditions(stream, reachableNodes, waitingNodes, !spools.isEmpty())));
         Map<String, String> failureSamples = new HashMap<>();
         gateways.forEach(gateway -> failureSamples.putAll(gateway.failureSamples()));
         conditions.addAll(LoadConditions.listConditions(load, failureSamples, time));

@@ -226,10 +226,10 @@ public final class StatusCollector {
                 status.leader() == null ? null : status.tokenAgeMillis());
     }
 
-    private NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {
+    NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {
         String state;
-        if (report == null && !hasQuorum && node.id().equals(cluster.nodeId())) {
-            // This node reports only once it has joined.
+        if (report == null && !hasQuorum && cluster.liveness().isAlive(node.id())) {
+            // A starting node answers heartbeats, but reports only once it has joined.
             state = NodeView.ISOLATED;
         } else if (report == null) {
             state = node.failed() ? "failed" : "unreachable";

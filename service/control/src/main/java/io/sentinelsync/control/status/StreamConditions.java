@@ -33,20 +33,22 @@ final class StreamConditions {
         hasUsers = stream.percent() > 0;
     }
 
-    static List<Condition> listConditions(StreamView stream, Set<NodeId> reachableNodes, boolean hasSpools) {
+    /** {@code waitingNodes} are running, but open no stream until they find a metadata quorum. */
+    static List<Condition> listConditions(
+            StreamView stream, Set<NodeId> reachableNodes, Set<NodeId> waitingNodes, boolean hasSpools) {
         var builder = new StreamConditions(stream);
         if (stream.status().state() != StreamState.RETIRED) {
-            builder.checkState(reachableNodes);
+            builder.checkState(reachableNodes, waitingNodes);
             builder.checkPosition(hasSpools);
         }
         builder.checkContent();
         return builder.conditions;
     }
 
-    private void checkState(Set<NodeId> reachableNodes) {
+    private void checkState(Set<NodeId> reachableNodes, Set<NodeId> waitingNodes) {
         String state = "is %s. %s: %s".formatted(status.state(), status.reasonCode(), status.reason());
         if (status.leader() == null) {
-            checkQuorum(reachableNodes);
+            checkQuorum(reachableNodes, waitingNodes);
         } else if (status.state() == StreamState.STALLED) {
             addCondition(hasUsers ? CRITICAL : WARNING, Code.STREAM_STALLED, state);
         } else if (status.state() == StreamState.RESNAPSHOTTING) {
@@ -62,18 +64,22 @@ final class StreamConditions {
         }
     }
 
-    private void checkQuorum(Set<NodeId> reachableNodes) {
+    private void checkQuorum(Set<NodeId> reachableNodes, Set<NodeId> waitingNodes) {
         List<NodeId> missing = stream.members().stream()
                 .filter(member -> !reachableNodes.contains(member))
                 .toList();
         String state = "is %s. %s: ".formatted(status.state(), status.reasonCode());
         if (!missing.isEmpty() && 2 * missing.size() >= stream.members().size()) {
+            List<NodeId> stopped = missing.stream()
+                    .filter(member -> !waitingNodes.contains(member))
+                    .toList();
+            String remedy = stopped.isEmpty()
+                    ? "Its members %s wait for a metadata quorum.".formatted(missing)
+                    : "Remedy: start its members %s.".formatted(stopped);
             addCondition(
                     hasUsers ? CRITICAL : WARNING,
                     Code.STREAM_WITHOUT_LEADER,
-                    state
-                            + "It has lost its quorum and confirms no edit. Remedy: start its members %s."
-                                    .formatted(missing));
+                    state + "It has lost its quorum and confirms no edit. " + remedy);
         } else if (status.checkpointId() == 0) {
             addCondition(
                     hasUsers ? WARNING : INFO,

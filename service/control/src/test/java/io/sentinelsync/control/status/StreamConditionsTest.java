@@ -71,7 +71,7 @@ class StreamConditionsTest {
     }
 
     private static List<Condition> listConditions(StreamView stream) {
-        return StreamConditions.listConditions(stream, Set.of(NODE_ID), true);
+        return StreamConditions.listConditions(stream, Set.of(NODE_ID), Set.of(), true);
     }
 
     /** The stream has not read the spools for a minute, and is stalled unless {@code stallCode} is empty. */
