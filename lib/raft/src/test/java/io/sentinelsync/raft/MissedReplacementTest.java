@@ -1,0 +1,104 @@
+package io.sentinelsync.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.awaitility.Awaitility.await;
+
+import io.sentinelsync.core.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Elections among member 3, which has replaced member 2, and members whose logs end before that replacement. */
+@Execution(ExecutionMode.CONCURRENT)
+class MissedReplacementTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Members refuse a candidate outside their configuration; see journal/bug-missed-replacement-blocks-election.md",
+            withExceptions = AssertionError.class)
+    void electsLeaderWithVoteOfMemberThatMissedReplacement() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.stopNodes(1);
+            group.startNodes(3);
+            replaceMember(group);
+            group.stopNodes(0);
+
+            group.startNodes(1);
+
+            assertElectionOfAddedMember(group);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Members refuse a candidate outside their configuration; see journal/bug-missed-replacement-blocks-election.md",
+            withExceptions = AssertionError.class)
+    void electsLeaderWhenOnlyAddedMemberHasLatestConfiguration() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            restoreDisksFromBeforeReplacement(group);
+
+            group.startNodes(3, 0, 1);
+
+            assertElectionOfAddedMember(group);
+        }
+    }
+
+    @Test
+    void recoversFromAddedMemberWhenOlderDisksAreEmptied() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            restoreDisksFromBeforeReplacement(group);
+            group.wipeDisk(0);
+            group.wipeDisk(1);
+
+            group.startNodes(3, 0, 1);
+
+            group.awaitConvergence();
+            assertThat(group.getNode(0).log().getMembers())
+                    .containsExactlyInAnyOrderElementsOf(group.getMembers(0, 1, 3));
+        }
+    }
+
+    /** Leaves all members stopped. */
+    private void restoreDisksFromBeforeReplacement(TestGroup group) throws IOException {
+        group.awaitConvergence();
+        group.stopNodes(0, 1);
+        for (int index = 0; index < 2; index++) {
+            group.backUpDisk(index);
+            Files.move(directory.resolve("backup"), directory.resolve("backup-" + index));
+        }
+        group.startNodes(0, 1, 3);
+        replaceMember(group);
+        group.stopNodes(0, 1, 3);
+        for (int index = 0; index < 2; index++) {
+            group.wipeDisk(index);
+            Files.move(directory.resolve("backup-" + index), group.getDirectory(index));
+        }
+    }
+
+    private static void replaceMember(TestGroup group) {
+        group.callLeader(log -> log.transferLeadership(new NodeId("n0"))
+                .thenCompose(transferred -> log.setMembers(group.getMembers(0, 1, 3))));
+        group.stopNodes(2);
+        group.awaitConvergence();
+    }
+
+    private static void assertElectionOfAddedMember(TestGroup group) {
+        assertThatCode(() -> await().atMost(Duration.ofSeconds(10))
+                        .until(() -> group.findLeader().equals(Optional.of(3))))
+                .as("election of the member with the latest log")
+                .doesNotThrowAnyException();
+    }
+}
