@@ -94,7 +94,11 @@ final class StatusReporter {
             reason = stall;
         } else if (state == StreamState.STREAMING && storageLag.awaitedState() != null) {
             state = storageLag.awaitedState();
-            reason = storageLag.describeLag();
+            // Every snapshot ends with a wait for storage, which is no fault within the lag limits.
+            boolean isApplyingSnapshot = (state == StreamState.SNAPSHOTTING || state == StreamState.RESNAPSHOTTING)
+                    && storageLag.unavailablePartitionCount() == 0
+                    && !storageLag.pausesChanges();
+            reason = isApplyingSnapshot ? plan.reason() : storageLag.describeLag();
         }
         return new StreamStatus(
                 streamId,

@@ -1,0 +1,52 @@
+package io.sentinelsync.replicator.service;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.index.RocksIndex;
+import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.StorageLag;
+import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.replicator.protocol.StreamHealth;
+import io.sentinelsync.rocksdb.RocksResources;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatusReporterTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({
+        "SNAPSHOTTING, 57, 0, FIRST_SNAPSHOT",
+        "RESNAPSHOTTING, 57, 0, FIRST_SNAPSHOT",
+        "RESNAPSHOTTING, 4000, 0, STORAGE_LAGGING",
+        "RESNAPSHOTTING, 0, 1, STORAGE_LAGGING",
+        "STALLED, 57, 0, STORAGE_LAGGING"
+    })
+    void keepsScanPlanReasonWhileStorageAppliesSnapshotWithinLagLimits(
+            StreamState awaitedState, long lagMillis, int unavailablePartitionCount, String expectedCode)
+            throws IOException {
+        var applied = new AppliedState(
+                new StreamHead(new LogPosition(1, 1), 0, 1, 1, StreamState.STREAMING),
+                new StreamProgress(StreamState.STREAMING, 0, 1, 0, 0, 0, 0, 0, null, StreamProgress.INITIAL.rules()));
+        var lag = new StorageLag(MILLISECONDS.toNanos(lagMillis), 152, unavailablePartitionCount, awaitedState);
+        try (var resources = new RocksResources(16 << 20);
+                var index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20)) {
+            StreamStatus status = new StatusReporter(new StreamId(1), new NodeId("node-1"), index)
+                    .buildStatus(applied, true, StreamHealth.INITIAL, true, lag, 0);
+
+            assertThat(status.state()).isEqualTo(awaitedState);
+            assertThat(status.reasonCode()).isEqualTo(expectedCode);
+        }
+    }
+}
