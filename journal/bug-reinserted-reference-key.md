@@ -19,3 +19,5 @@ A first version waited up to three times for the change stream's lag, and failed
 
 **Cost.** On DocumentDB, each confirmation waits for a further bump. In the model, with readers that lag by 2 s, a single request took 2.4 to 4.3 s over 30 seeds instead of 2.0 to 2.4 s.
 No request is answered while cursors reopen at intervals shorter than the lag. MongoDB needs no checks.
+With one node, 300 clients and 20 edits a second on the simulator, on four cores of a busy machine, three alternating runs had a confirmation p50 of 21, 18 and 31 ms, against 23, 20 and 23 ms
+at 36f8fcc. The p99 was 136, 38 and 73 ms, against 50, 46 and 53 ms. That noise exceeds the difference, and the cost at the peak is not measured.
