@@ -203,6 +203,10 @@ final class CollectionScanner {
         checkBound(range.end());
         Bytes sentinel = SentinelCollection.readSentinel(session);
         Optional<Catalog.Entry> entry = catalog.findEntry(collection);
+        if (entry.isPresent() && !entry.get().hasChangeEvents()) {
+            // A view or time series has taken the name. No event would update its documents.
+            return new Chunk(sentinel, List.of(), range, null, Chunk.ABSENT_IDENTITY);
+        }
         boolean hasCollation = entry.map(Catalog.Entry::hasCollation).orElse(false);
         List<Bytes> batch = new ArrayList<>();
         for (BsonDocument keyCondition : KeyConditions.createConditions(range)) {

@@ -92,6 +92,17 @@ class CollectionScanIT extends MongoSourceFixture {
     }
 
     @Test
+    void scansViewAsAbsentCollection() {
+        server.getCollection(database, "archive").insertOne(new BsonDocument());
+        runCommand("{create: 'log.2_view', viewOn: 'archive', pipeline: []}");
+
+        Chunk chunk = source.readChunk(STREAM, "log.2_view", KeyRange.ALL, new BsonDocument(), 10);
+
+        assertThat(chunk.documents()).isEmpty();
+        assertThat(chunk.collectionIdentity()).isEqualTo(Chunk.ABSENT_IDENTITY);
+    }
+
+    @Test
     void listsCollectionNamesAlthoughFilterNamesView() {
         server.getCollection(database, "log.2_a").insertOne(new BsonDocument());
         try (MongoClient client = MongoClients.create(server.getUri())) {
