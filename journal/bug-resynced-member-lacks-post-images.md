@@ -6,4 +6,6 @@
 - **Fix.** That event counts as a refusal of the token, so the cursor tries every other member first. A batch that also reports a drop, a rename or an invalidation is delivered as before.
 - **Test.** `MissingSentinelImageIT`.
 - **Cost.** If no member has the post-image, the re-snapshot starts after one reopen for each member.
+  If a secondary is also under `fsyncLock`, the next confirmation took 15 to 24 s in three runs, against 0.3 to 0.6 s before the fix. No data was wrong. According to the code, that member
+  accepts the token and delivers nothing, so it counts as refusing only once it is stale, after 10 s. With that member unlocked or stopped, the confirmation took at most 1.2 s.
 - **What remains.** If such a member delivers an update without a post-image in an earlier batch than the sentinel event, that collection is scanned again.
