@@ -14,4 +14,8 @@ since [an insert no longer exempts a delete](bug-further-uses-of-temporary-names
 - Exempting the keys that the collection received under its earlier name. Up to the next sentinel event, a reversed rename of the orders with that delete gives the same events and listings.
 - Letting the stream evaluate a possible delete only at the next sentinel event. Until then only the leader's memory has it, and its successor's cursor may exclude the name.
 
-**Test.** `RenameDetectorTest.ignoresDeleteInCollectionThatWasLoadedUnderAnotherName` is expected to fail.
+**Without a rename.** Since [no insert exempts a delete](bug-further-uses-of-temporary-names.md), a short-lived queue has the same effect. A job created a queue of 10 keys every 3 s,
+deleted each entry and then its order, and dropped the queue. With 200 ms of lag, two runs of 25 s had 9 and 6 rescans and a median confirmation of 2.8 and 2.5 s. With the exemption they had
+2 and 1 rescans and 0.26 s. That cost is accepted, because the exemption lost deletes.
+
+**Tests.** `ignoresDeleteInCollectionThatWasLoadedUnderAnotherName` and `ignoresDeleteInDroppedQueueBeforeDeleteInSelectedCollection` of `RenameDetectorTest` are expected to fail.

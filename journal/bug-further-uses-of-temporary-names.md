@@ -19,4 +19,4 @@ checkpoints, and its source does not change between the queries of one batch.
 
 - Deletes in a collection that is dropped before the cursor reads them now cost a key lookup and a possible delete in each replicated collection, even if the cursor saw their inserts.
   The names of a batch share the limit of 100,000 equally. If the application next deletes the same key from a replicated collection, a [needless rescan](bug-cascading-deletes-rescan.md) can follow.
-- Writes to a renamed replicated collection are compared with every replicated collection until the cursor reopens, after 1,000 listings at most. Each batch with a document that another one holds too rescans that one.
+- Writes to a renamed replicated collection are compared with every replicated collection until the cursor reopens, after 1,000 listings at most. A document that another one holds too rescans that one, except for most [dual writes](bug-dual-writes-restart-scan.md).

@@ -50,7 +50,8 @@ import java.util.stream.Collectors;
  * <p>An unselected name can denote another collection at any time, so each of its batches needs a listing until a reopen excludes it.
  *
  * <p>A collection that has another name is reported at its first write, and again once that name changes. A report for each
- * write would restart its scan forever after a permanent rename.
+ * write would restart its scan forever after a permanent rename. For the same reason, a further match with a reported collection
+ * passes through {@link DualWriteMatcher}.
  */
 final class RenameDetector {
     /** Selects every collection except the sentinel's and the system's. */
@@ -106,6 +107,7 @@ final class RenameDetector {
     /** The hashes of the latest keys that were inserted under the names of unselected collections, oldest first. Their updates suggest no rename. */
     private final Set<Long> insertedKeyHashes = new LinkedHashSet<>();
 
+    private final DualWriteMatcher dualWrites = new DualWriteMatcher();
     private final Set<String> listedSelectedNames = new HashSet<>();
 
     /** Whether the last listing lacks a selected name of an earlier one. Its collection may have had an identity that none shows. */
@@ -149,6 +151,7 @@ final class RenameDetector {
         List<ChangeEvent> resolved = new ArrayList<>(events.size());
         Multimap<String, String> renamedCollections = TreeMultimap.create();
         Multimap<DocumentChange, String> possibleDeletes = ImmutableSetMultimap.of();
+        Multimap<DocumentChange, String> repeatedMatches = HashMultimap.create();
         if (needsQueries(events)) {
             Map<String, String> identities = listIdentities();
             int renamedCount = renamedIdentities.size();
@@ -160,14 +163,14 @@ final class RenameDetector {
             }
             reportedNames.keySet().retainAll(Sets.union(unselectedIdentities.keySet(), renamedIdentities.keySet()));
             examinedNames.removeIf(name -> !hasUnselectedIdentity(name));
-            renamedCollections.putAll(findRenamedCollections(events, identities));
+            renamedCollections.putAll(findRenamedCollections(events, identities, repeatedMatches));
             possibleDeletes = findPossibleDeletes(events, identities);
             for (ChangeEvent event : events) {
                 if (event instanceof DocumentChange change && hasUnselectedIdentity(change.collection())) {
                     examinedNames.add(change.collection());
                 }
             }
-            if (!renamedCollections.isEmpty()) {
+            if (!renamedCollections.isEmpty() || !repeatedMatches.isEmpty()) {
                 // A selected collection has received some of those keys.
                 insertedKeyHashes.clear();
             }
@@ -186,8 +189,14 @@ final class RenameDetector {
                             .forEach(collection ->
                                     resolved.add(DocumentChange.createPossibleDelete(collection, change.key())));
                 }
+                if (!repeatedMatches.isEmpty()) {
+                    repeatedMatches.get(change).forEach(collection -> dualWrites.addSuspectedWrite(collection, change));
+                }
                 if (filter.matchesCollection(name)) {
                     resolved.add(change);
+                    if (!renamedIdentities.isEmpty()) {
+                        dualWrites.addDeliveredWrite(change);
+                    }
                 } else if (resolvedNames.contains(name)
                         || unselectedIdentities.containsKey(name)
                         || renamedIdentities.containsKey(name)) {
@@ -195,10 +204,21 @@ final class RenameDetector {
                     discardedBytes += EVENT_OVERHEAD_BYTES + (document == null ? 0 : document.length());
                 }
             } else if (!(event instanceof Discontinuity discontinuity) || discontinuity.affects(filter)) {
+                reportUnmatchedWrites(resolved);
                 resolved.add(event);
             }
         }
+        if (renamedIdentities.isEmpty() || dualWrites.isFull() || isReopenDue()) {
+            reportUnmatchedWrites(resolved);
+        }
         return resolved;
+    }
+
+    private void reportUnmatchedWrites(List<ChangeEvent> resolved) {
+        dualWrites
+                .drainUnmatchedWrites()
+                .asMap()
+                .forEach((name, collections) -> resolved.add(createDiscontinuity(name, collections)));
     }
 
     private static Discontinuity createDiscontinuity(String name, Collection<String> collections) {
@@ -222,8 +242,14 @@ final class RenameDetector {
         return currentNames;
     }
 
-    /** Returns the other selected collections that each unresolved name of {@code events} has denoted. */
-    private Multimap<String, String> findRenamedCollections(List<ChangeEvent> events, Map<String, String> identities) {
+    /**
+     * Returns the other selected collections that each unresolved name of {@code events} has denoted. A collection that was already
+     * reported for the name of a renamed selected collection is added to {@code repeatedMatches} instead, for each write that it holds.
+     */
+    private Multimap<String, String> findRenamedCollections(
+            List<ChangeEvent> events,
+            Map<String, String> identities,
+            Multimap<DocumentChange, String> repeatedMatches) {
         ListMultimap<String, DocumentChange> changesByName =
                 MultimapBuilder.hashKeys().arrayListValues().build();
         for (ChangeEvent event : events) {
@@ -232,7 +258,7 @@ final class RenameDetector {
             }
         }
         Multimap<String, String> renamedCollections = HashMultimap.create();
-        Multimap<String, Bytes> comparedDocuments = HashMultimap.create();
+        List<DocumentChange> comparedWrites = new ArrayList<>();
         for (String name : changesByName.keySet()) {
             String identity = identities.get(name);
             if (identity != null) {
@@ -242,19 +268,25 @@ final class RenameDetector {
             }
             List<DocumentChange> changes = changesByName.get(name);
             if (needsFullComparison(name, identities)) {
-                comparedDocuments.putAll(name, listDocuments(changes));
+                // Compares every version, because two writes with one name and key can belong to different collections.
+                changes.stream().filter(change -> change.document() != null).forEach(comparedWrites::add);
             } else if (hasUnselectedIdentity(name)) {
-                comparedDocuments.putAll(name, findUpdatesWithoutInsert(changes));
+                comparedWrites.addAll(findUpdatesWithoutInsert(changes));
             }
         }
         if (hasLostSelectedName) {
             watchNewNames(identities);
         }
-        if (!comparedDocuments.isEmpty()) {
-            findCollectionsWithWrites(comparedDocuments, identities).forEach((name, collection) -> {
-                if (!name.equals(collection)
-                        && !(hasUnselectedIdentity(name) && reportedNames.containsEntry(name, collection))) {
+        if (!comparedWrites.isEmpty()) {
+            findCollectionsWithWrites(comparedWrites, identities).forEach((write, collection) -> {
+                String name = write.collection();
+                if (name.equals(collection)) {
+                    return;
+                }
+                if (!reportedNames.containsEntry(name, collection)) {
                     renamedCollections.put(name, collection);
+                } else if (!hasUnselectedIdentity(name)) {
+                    repeatedMatches.put(write, collection);
                 }
             });
         }
@@ -301,9 +333,9 @@ final class RenameDetector {
         });
     }
 
-    /** Returns the updated documents of {@code changes} that may have been inserted under another name. */
-    private List<Bytes> findUpdatesWithoutInsert(List<DocumentChange> changes) {
-        List<Bytes> documents = new ArrayList<>();
+    /** Returns the updates in {@code changes} whose documents may have been inserted under another name. */
+    private List<DocumentChange> findUpdatesWithoutInsert(List<DocumentChange> changes) {
+        List<DocumentChange> updates = new ArrayList<>();
         for (DocumentChange change : changes) {
             long hash = change.key().bytes().computeHash() + change.collection().hashCode();
             Bytes document = change.document();
@@ -315,10 +347,10 @@ final class RenameDetector {
             } else if (document == null) {
                 insertedKeyHashes.remove(hash);
             } else if (!insertedKeyHashes.contains(hash)) {
-                documents.add(document);
+                updates.add(change);
             }
         }
-        return documents;
+        return updates;
     }
 
     /**
@@ -366,7 +398,6 @@ final class RenameDetector {
         return found;
     }
 
-    /** Returns every version, because two writes with one name and key can belong to different collections. */
     private static List<Bytes> listDocuments(List<DocumentChange> changes) {
         return changes.stream()
                 .map(DocumentChange::document)
@@ -375,12 +406,13 @@ final class RenameDetector {
     }
 
     /** Searches for the documents of all names at once, so that the query count does not grow with the number of names. */
-    private Multimap<String, String> findCollectionsWithWrites(
-            Multimap<String, Bytes> documentsByName, Map<String, String> identities) {
+    private Multimap<DocumentChange, String> findCollectionsWithWrites(
+            List<DocumentChange> writes, Map<String, String> identities) {
         Multimap<Bytes, String> collectionsByDocument = database.findDocuments(
-                Sets.filter(identities.keySet(), filter::matchesCollection), Set.copyOf(documentsByName.values()));
-        Multimap<String, String> collections = HashMultimap.create();
-        documentsByName.forEach((name, document) -> collections.putAll(name, collectionsByDocument.get(document)));
+                Sets.filter(identities.keySet(), filter::matchesCollection), Set.copyOf(listDocuments(writes)));
+        Multimap<DocumentChange, String> collections = HashMultimap.create();
+        writes.forEach(write ->
+                collections.putAll(write, collectionsByDocument.get(Objects.requireNonNull(write.document()))));
         return collections;
     }
 

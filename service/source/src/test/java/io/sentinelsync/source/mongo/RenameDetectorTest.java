@@ -24,6 +24,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -326,6 +327,21 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A possible delete is omitted only if the real one is in the same batch.",
+            withExceptions = AssertionError.class)
+    void ignoresDeleteInDroppedQueueBeforeDeleteInSelectedCollection() {
+        DocumentChange insert = createInsert("queue", 1);
+        var delete = new DocumentChange("orders", insert.key(), null);
+
+        List<ChangeEvent> events = new ArrayList<>(
+                detector.resolveEvents(List.of(insert, new DocumentChange("queue", insert.key(), null))));
+        events.addAll(detector.resolveEvents(List.of(delete, SENTINEL)));
+
+        assertThat(events).containsExactly(delete, SENTINEL);
+    }
+
+    @Test
     void reportsBothCollectionsThatWroteOneKeyUnderOneName() {
         DocumentChange orderUpdate = createWrite("temporary", 1, 2);
         DocumentChange partUpdate = createWrite("temporary", 1, 3);
@@ -345,6 +361,62 @@ class RenameDetectorTest implements RenameDetector.Database {
         storedDocuments.put("orders", insert.document());
 
         assertThat(listReportedCollections(insert)).containsExactly("orders", "parts");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"orders,archive", "archive,orders"})
+    void ignoresDualWritesAfterCollectionSwap(String firstName, String secondName) {
+        swapCollectionAndStoreWrites(1, 2);
+
+        assertThat(listReportedCollections(createWrite(firstName, 1, 1), createWrite(secondName, 1, 1), SENTINEL))
+                .isEmpty();
+        assertThat(listReportedCollections(createWrite(firstName, 2, 1))).isEmpty();
+        assertThat(listReportedCollections(createWrite(secondName, 2, 1), SENTINEL))
+                .isEmpty();
+    }
+
+    @Test
+    void reportsEachUndeliveredWriteAfterCollectionSwapBeforeNextSentinel() {
+        swapCollectionAndStoreWrites(1);
+        DocumentChange delivered = createWrite("orders", 1, 1);
+
+        for (List<ChangeEvent> earlierEvents : List.<List<ChangeEvent>>of(
+                List.of(),
+                List.of(delivered, createWrite("orders", 1, 2)),
+                List.of(delivered, new DocumentChange("orders", delivered.key(), null)))) {
+            detector.resolveEvents(earlierEvents);
+
+            assertThat(detector.resolveEvents(List.of(createWrite("archive", 1, 1), SENTINEL)))
+                    .containsExactly(
+                            new Discontinuity(
+                                    "The source wrote to collections=[orders] under the name archive.",
+                                    List.of("orders")),
+                            SENTINEL);
+        }
+    }
+
+    @Test
+    void reportsUndeliveredWriteAfterCollectionSwapBeforeReopen() {
+        swapCollectionAndStoreWrites(1);
+
+        List<String> reported = new ArrayList<>(listReportedCollections(createWrite("archive", 1, 1)));
+        while (!detector.isReopenDue()) {
+            reported.addAll(listReportedCollections(createWrite("archive", 2, 1)));
+        }
+
+        assertThat(reported).containsExactly("orders");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A scan can replace a delivered document at any sentinel event.",
+            withExceptions = AssertionError.class)
+    void ignoresDualWriteAroundSentinelAfterCollectionSwap() {
+        swapCollectionAndStoreWrites(1);
+
+        assertThat(listReportedCollections(
+                        createWrite("orders", 1, 1), SENTINEL, createWrite("archive", 1, 1), SENTINEL))
+                .isEmpty();
     }
 
     @Test
@@ -466,6 +538,15 @@ class RenameDetectorTest implements RenameDetector.Database {
         storedDocuments.forEach((collection, document) -> missing.remove(
                 DocumentKey.fromBsonValue(RawBson.wrapDocument(document).get("_id")), collection));
         return missing;
+    }
+
+    /** Renames orders to archive, reads the first write there, and stores version 1 of {@code ids} in a new orders. */
+    private void swapCollectionAndStoreWrites(int... ids) {
+        identities.put("archive", identities.put("orders", "replacement"));
+        assertThat(listReportedCollections(createWrite("archive", 0, 1))).containsExactly("orders");
+        for (int id : ids) {
+            storedDocuments.put("orders", createWrite("orders", id, 1).document());
+        }
     }
 
     private static DocumentChange createInsert(String collection, int id) {
