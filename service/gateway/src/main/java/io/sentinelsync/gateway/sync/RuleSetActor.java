@@ -54,7 +54,6 @@ public final class RuleSetActor {
     private final SessionScheduler scheduler;
     private final PageReadQueue pageReader;
     private final StreamRouter router;
-    private final FenceMonitor fenceMonitor;
     private final CheckpointRequests requests;
     private final AdmissionBounds admissionBounds;
     private final ConnectPacer connectPacer = new ConnectPacer();
@@ -98,7 +97,6 @@ public final class RuleSetActor {
         this.scheduler = scheduler;
         this.pageReader = new PageReadQueue(environment, scheduler);
         this.router = new StreamRouter(routing, environment, scheduler, new ViewListener());
-        this.fenceMonitor = new FenceMonitor(environment, scheduler, router, this::applyRouting);
         this.requests = new CheckpointRequests(environment, scheduler, router);
         this.admissionBounds = new AdmissionBounds(environment, scheduler, router, requests);
         this.largeResolutions = new LargeResolutions(environment, scheduler);
@@ -122,10 +120,7 @@ public final class RuleSetActor {
 
     /** Makes the next {@link #updateRouting} apply whatever its version, which a restore of the metadata has lowered. */
     public void resetMetadataVersion() {
-        scheduler.execute(() -> {
-            router.resetMetadataVersion();
-            fenceMonitor.resetMetadataVersion();
-        });
+        scheduler.execute(router::resetMetadataVersion);
     }
 
     public void updateRouting(MetadataView metadata) {
@@ -231,7 +226,6 @@ public final class RuleSetActor {
             }
             connectPacer.onTick();
             router.onTick();
-            fenceMonitor.onTick();
             admissionBounds.onTick(environment.nanoClock().getAsLong());
             requests.onTick(environment.nanoClock().getAsLong());
             workLimiter.onTick();
@@ -277,10 +271,6 @@ public final class RuleSetActor {
 
     PageReadQueue getPageReader() {
         return pageReader;
-    }
-
-    FenceMonitor getFenceMonitor() {
-        return fenceMonitor;
     }
 
     StreamRouter getRouter() {
@@ -412,14 +402,10 @@ public final class RuleSetActor {
     }
 
     private void applyRouting(MetadataView metadata) {
-        if (isClosed) {
-            return;
-        }
-        if (router.updateRouting(metadata)) {
+        if (!isClosed && router.updateRouting(metadata)) {
             requests.reevaluateRequests();
             scheduleMisroutedSessions();
         }
-        fenceMonitor.updateFences(metadata, sessionsByUser.values());
     }
 
     private void scheduleMisroutedSessions() {
@@ -429,7 +415,6 @@ public final class RuleSetActor {
     private final class ViewListener implements StreamView.Listener {
         @Override
         public void onRequests(StreamView view, List<ObservedRequest> observedRequests) {
-            fenceMonitor.refreshMetadataIfStale(view);
             for (ObservedRequest request : observedRequests) {
                 if (sessionsByUser.containsKey(request.userKey())) {
                     sessionsByUser

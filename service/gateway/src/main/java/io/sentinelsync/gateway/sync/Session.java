@@ -241,14 +241,6 @@ public final class Session {
         actor.getScheduler().scheduleSession(this);
     }
 
-    /** Makes the session await a cutover request that is sent after this call, even if it stays on its stream. */
-    void restartCutover() {
-        needsInitialCutover = true;
-        nextView = null;
-        setAwaitedView(null);
-        markMisrouted();
-    }
-
     void requireCheckpoint(long checkpointId) {
         requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
         actor.getScheduler().scheduleSession(this);
@@ -428,9 +420,7 @@ public final class Session {
         StreamView selectedView = actor.getRouter().getRoutedView(this);
         if (!followRouting(selectedView)) {
             state = SessionState.WAITING_FOR_CHECKPOINT;
-        } else if (!selectedView.isServable()
-                || actor.getFenceMonitor().isMetadataStale(selectedView)
-                || !authorizeHead(selectedView)) {
+        } else if (!selectedView.isServable() || !authorizeHead(selectedView)) {
             state = SessionState.WAITING_FOR_CHECKPOINT;
             selectedView.awaitCheckpoint(this);
         } else if (!output.isWritable()) {

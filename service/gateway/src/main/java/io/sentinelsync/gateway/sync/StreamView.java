@@ -299,7 +299,7 @@ final class StreamView implements BucketListener {
         scheduleCheckpointWaiters();
     }
 
-    void scheduleCheckpointWaiters() {
+    private void scheduleCheckpointWaiters() {
         scheduler.scheduleSessions(checkpointWaiters);
         checkpointWaiters.clear();
     }

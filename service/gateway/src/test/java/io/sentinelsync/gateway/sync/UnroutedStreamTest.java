@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelStream;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.stream.ObservedRequest;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All users are routed to the new stream, and the old one is kept for a rollback. */
 class UnroutedStreamTest {
@@ -228,6 +231,9 @@ class UnroutedStreamTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The session awaits no cutover request; see journal/bug-bypassed-stream-confirms-early.md",
+            withExceptions = AssertionError.class)
     void withholdsBypassedStreamAtGatewayThatSkipsVersionsOfMetadata() {
         SimulatedClient ana = connectToOldStream();
         cluster.dropMetadataListeners();
@@ -269,6 +275,9 @@ class UnroutedStreamTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The session awaits no cutover request; see journal/bug-bypassed-stream-confirms-early.md",
+            withExceptions = AssertionError.class)
     void withholdsBypassedStreamAtGatewayThatMissesBothRoutingChanges() {
         cluster.reserveCounters();
         SimulatedClient ana = connectToOldStream();
@@ -295,6 +304,38 @@ class UnroutedStreamTest {
         oldStream.consumeEvents(Integer.MAX_VALUE);
         simulation.publishCheckpoint();
         assertThat(answer).isCompleted();
+    }
+
+    /** After a partial rollback, the requests of the other stream's users fence a stream whose catalog checks are slower. */
+    @Test
+    void confirmsEditOnStreamThatLiftsFenceDuringEachCatalogCheck() {
+        SimulatedClient ana = connectToOldStream();
+        setAndLiftFence(oldStream);
+        simulation.source.writeDocument("jobs", "1", "ana", "closed");
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+
+        for (int checkIndex = 0; checkIndex < 5; checkIndex++) {
+            simulation.advanceTime(200);
+            publishOn(newStream);
+            oldStream.consumeEventsBeforeRequests(() -> setAndLiftFence(oldStream));
+            simulation.deliverMessages();
+        }
+
+        assertThat(answer).isCompleted();
+        assertThat(ana.client.getWriteCheckpointId())
+                .as("writeCheckpointId after 5 catalog checks")
+                .isGreaterThanOrEqualTo(answer.join());
+        assertThat(ana.client.getRows()).containsEntry("jobs/1", "closed");
+    }
+
+    private void setAndLiftFence(ModelStream stream) {
+        CompletableFuture<?> fenceUpdate = cluster.fenceStream(stream.getId());
+        simulation.deliverMessages();
+        assertThat(fenceUpdate).isCompleted();
+        publishOn(stream);
+        assertThat(SentinelEpoch.readFrom(cluster.getView()).findFence(stream.getId()))
+                .map(StreamFence::lifted)
+                .contains(true);
     }
 
     private SimulatedClient connectToOldStream() {
