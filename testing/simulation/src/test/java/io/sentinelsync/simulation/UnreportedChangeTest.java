@@ -326,6 +326,18 @@ class UnreportedChangeTest extends ScenarioTestBase {
     }
 
     @Test
+    void answersAfterOutThatFollowsLaggingUpdateOfReferenceKey() {
+        putParts(0, 10);
+        startLag();
+        putParts(0, 10);
+        simulation.truncateCollection(PARTS);
+        putParts(10, 20);
+        loop.scheduleTask(Duration.ofSeconds(5), () -> source.holdsCursors = false);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
     void answersAfterOutThatFollowsLaggingInsertsIntoEmptyCollection() {
         putParts(0, 1);
         source.deleteDocument(PARTS, 0);

@@ -68,7 +68,10 @@ final class AnswerGate {
         boolean hasReply;
         long replyNanos;
 
-        /** The checkpoint counter of the sentinel that the source returned before the listing and the keys. */
+        /**
+         * The checkpoint counter of the sentinel that the source returned before the listing and the keys. It is 0 if a key was
+         * missing, because an event of that key proves nothing for the requests that follow the event.
+         */
         long readCounter;
 
         /** Only a poll causes the rescan, because this listing can be older than the recorded identities. */
@@ -232,7 +235,7 @@ final class AnswerGate {
         }
         current.hasReply = true;
         current.replyNanos = nowNanos;
-        current.readCounter = readCheckpointCounter(sentinel);
+        current.readCounter = reply.collectionsWithoutKey().isEmpty() ? readCheckpointCounter(sentinel) : 0;
         current.hasReplacedCollections =
                 !catalog.findReplacedCollections(reply.listing().collections()).isEmpty();
         reply.listing().collections().stream().map(CollectionInfo::name).forEach(current.unscannedCollections::add);
