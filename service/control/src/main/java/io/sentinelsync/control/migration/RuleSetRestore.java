@@ -55,17 +55,13 @@ public final class RuleSetRestore {
         List<RestoredVersion> restored = new ArrayList<>();
         for (RuleSetRecord routing : backup.list(RuleSetRecord.TABLE)) {
             String name = routing.name();
-            RuleSetState state = readState(backup, name);
-            Integer requestedVersion = requestedVersions.get(name);
-            Optional<RuleSetState> existing = RuleSetState.findIn(current, name);
-            if (existing.isPresent()) {
-                Optional<StreamRecord> exported =
-                        requestedVersion == null ? findFinalVersion(state) : findVersion(state, requestedVersion);
-                checkNotOutdated(existing.get(), exported.orElse(state.active()));
+            if (current.get(RuleSetRecord.TABLE.getKey(name)).isPresent()) {
                 continue;
             }
+            RuleSetState state = readState(backup, name);
             List<Integer> versions =
                     state.listVersions().stream().map(StreamRecord::version).toList();
+            Integer requestedVersion = requestedVersions.get(name);
             StreamRecord stream = (requestedVersion == null
                             ? findFinalVersion(state)
                                     .filter(version ->
@@ -104,15 +100,37 @@ public final class RuleSetRestore {
         return restored;
     }
 
-    /** Throws if {@code existing} precedes {@code exported}, as after a restore of the nodes from older backups. */
-    private static void checkNotOutdated(RuleSetState existing, StreamRecord exported) {
-        if (existing.listVersions().stream()
-                .allMatch(stream -> stream.version() < exported.version()
-                        && !stream.rulesText().equals(exported.rulesText()))) {
-            throw createRefusal(
-                    "The cluster has earlier rules of ruleSet=%s than the export's version=%d, and a restore replaces no rule set. Remedy: deploy that version and its audience with `rules deploy`, and repeat the command."
-                            .formatted(exported.ruleSet(), exported.version()));
+    /**
+     * Throws if {@code current} serves earlier rules than {@code backup}, as after a restore of the nodes from older backups.
+     * Both must be of one cluster, because another cluster's version numbers are unrelated.
+     */
+    public static void checkNotOutdated(
+            MetadataView backup, Map<String, Integer> requestedVersions, MetadataView current) {
+        for (RuleSetRecord routing : backup.list(RuleSetRecord.TABLE)) {
+            String name = routing.name();
+            RuleSetState state = readState(backup, name);
+            Integer requestedVersion = requestedVersions.get(name);
+            StreamRecord exported = (requestedVersion == null
+                            ? findFinalVersion(state)
+                            : findVersion(state, requestedVersion))
+                    .orElse(state.active());
+            StreamRecord serving = RuleSetState.findIn(current, name)
+                    .map(existing -> findFinalVersion(existing).orElse(existing.active()))
+                    .orElse(exported);
+            if (serving.version() < exported.version()
+                    && !computeFingerprint(serving).equals(computeFingerprint(exported))) {
+                throw new ServiceException(ClusterError.METADATA_RESTORE_REFUSED, """
+                        Any missing rule sets were restored, but ruleSet=%s keeps its version=%d, although the export has other rules \
+                        as version=%d. Remedy: deploy the intended rules and audience with `rules deploy`.\
+                        """.formatted(
+                                name, serving.version(), exported.version()));
+            }
         }
+    }
+
+    private static String computeFingerprint(StreamRecord stream) {
+        return RulesCompiler.compileDeployedRules(stream.rulesText(), stream.ruleSet(), SyncRules.ANY_DATABASE)
+                .getFingerprint();
     }
 
     /** Returns the tokens that {@code stream} accepts once the other versions are discarded, or empty if there are none. */

@@ -1,6 +1,7 @@
 package io.sentinelsync.control.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.MetadataBackup;
@@ -10,6 +11,7 @@ import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.StreamId;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -51,12 +53,26 @@ class RuleSetRestoreTest {
         MetadataView earlier = createMetadata(1, RULES);
         MetadataView later = createMetadata(2, RULES.replace("title", "note"));
 
-        assertThatThrownBy(() -> RuleSetRestore.restoreRuleSets(later, Map.of(), earlier, new MetadataChanges()))
-                .hasMessageContainingAll("ruleSet=field", "version=2", "rules deploy");
-        assertThat(RuleSetRestore.restoreRuleSets(earlier, Map.of(), later, new MetadataChanges()))
-                .isEmpty();
-        assertThat(RuleSetRestore.restoreRuleSets(createMetadata(3, RULES), Map.of(), earlier, new MetadataChanges()))
-                .isEmpty();
+        var records = new MetadataChanges();
+        RuleSetState.findIn(earlier, "field")
+                .orElseThrow()
+                .startMigration(new Migration.Deployment(
+                        new StreamRecord(new StreamId(8), "field", 2, RULES.replace("title", "note"), false),
+                        false,
+                        new Migration.Pace(10, 5)))
+                .writeTo(earlier, records);
+        MetadataView withUnusedCandidate = earlier.applyChanges(2, records);
+
+        for (MetadataView current : List.of(earlier, withUnusedCandidate)) {
+            assertThatThrownBy(() -> RuleSetRestore.checkNotOutdated(later, Map.of(), current))
+                    .hasMessageContainingAll("ruleSet=field", "version=2", "rules deploy");
+        }
+        assertThatNoException().isThrownBy(() -> {
+            RuleSetRestore.checkNotOutdated(earlier, Map.of(), later);
+            RuleSetRestore.checkNotOutdated(later, Map.of(), MetadataView.EMPTY);
+            RuleSetRestore.checkNotOutdated(createMetadata(3, "# A comment\n" + RULES), Map.of(), earlier);
+            RuleSetRestore.restoreRuleSets(later, Map.of(), earlier, new MetadataChanges());
+        });
     }
 
     private static MetadataView createMetadata(int version, String rulesText) {

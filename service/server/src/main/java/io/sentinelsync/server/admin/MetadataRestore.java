@@ -82,6 +82,9 @@ final class MetadataRestore {
                             RuleSetRestore.restoreRuleSets(backup, requestedVersions, current, changes));
                 })
                 .join();
+        if (isOwnExport(initial, backup)) {
+            RuleSetRestore.checkNotOutdated(backup, requestedVersions, initial);
+        }
         List<String> restoredNames =
                 restoredVersions.stream().map(RestoredVersion::ruleSet).toList();
         Stream<String> skipMessages = backup.list(RuleSetRecord.TABLE).stream()
@@ -113,16 +116,19 @@ final class MetadataRestore {
     /** A takeover makes running streams re-snapshot, so it is omitted where this returns true. */
     private boolean isAboveExport(MetadataView current, MetadataView backup) {
         SentinelEpoch exported = SentinelEpoch.readFrom(backup);
-        // An export of the first release names no cluster. Stream IDs are random, so a common one identifies it.
-        boolean isOwnExport = backup.get(EXPORTING_CLUSTER)
-                .map(clusterName::equals)
-                .orElseGet(() -> backup.list(StreamRecord.TABLE).stream()
-                        .anyMatch(stream -> current.get(StreamRecord.TABLE.getKey(stream.id()))
-                                .isPresent()));
-        return isOwnExport
+        return isOwnExport(current, backup)
                 ? SentinelEpoch.readFrom(current).ceiling() >= exported.ceiling()
                 : current.get(RESTORED_EPOCH)
                         .filter(epoch -> epoch.firstCounter() > exported.ceiling())
                         .isPresent();
+    }
+
+    private boolean isOwnExport(MetadataView current, MetadataView backup) {
+        // An export of the first release names no cluster. Stream IDs are random, so a common one identifies it.
+        return backup.get(EXPORTING_CLUSTER)
+                .map(clusterName::equals)
+                .orElseGet(() -> backup.list(StreamRecord.TABLE).stream()
+                        .anyMatch(stream -> current.get(StreamRecord.TABLE.getKey(stream.id()))
+                                .isPresent()));
     }
 }
