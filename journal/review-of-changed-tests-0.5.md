@@ -56,9 +56,9 @@ An independent model reviewer read each removed or altered line of the tests, fa
 
 | Test | Verdict |
 |---|---|
-| `SpoolCoverageTest` | Eased: 5 s more before the crash avoid [an open bug](bug-spools-purge-unreported-position.md). The earlier timing is restored as an expected failure |
+| `SpoolCoverageTest` | Eased: 5 s more before the crash avoided [a bug](bug-spools-purge-unreported-position.md). Two cases have the earlier timing, and pass since its fix |
 | `MetadataMajorityLossTest` | The case without another gateway had been replaced. It is restored, and passes |
-| `IngestIT` | The wait for a bump is as strict, but left [a race](bug-test-truncates-before-first-fetch.md) in the test |
+| `IngestIT` | The wait for a bump is as strict, but left [a race](bug-test-truncates-before-first-fetch.md) in the test. It now also waits for the reader's first segment |
 | `ReplicatedLogTest` | It now checks the exact applied sequence, also across a forced election. It accepts up to nine elections, so it no longer detects one that the pipeline causes. Restored in `PipelineTermTest`, which has the earlier assertions. It accepts no election with a failure timeout of 5 s. With the default timeout, which load can exceed, one of ten new groups must commit the whole pipeline in one term |
 | `StreamLogFaultTest` | As strict. It uses another cluster only after the checker has reported another violation |
 | `BucketPositions`, `LineParser` | Changed with the behavior. They accept only the two names of origin markers, with MOVE operations and a valid checksum, and refuse an obsolete one |
@@ -75,3 +75,21 @@ An independent model reviewer read each removed or altered line of the tests, fa
 | `FeedTest` | The members supply a `VoterHistory`, which the fix needs. The assertions are unchanged |
 | `InPlaceCommandTest`, `RejectedDocumentDigestTest` | Stricter. The earlier properties are still asserted |
 | `FullFollowerTest`, `ProvisionalSpoolTest`, `UserLossesTest` and the other fakes | As strict. The earlier cases keep their assertions |
+
+## The last changes
+
+An independent model reviewer read each removed or altered line of the tests, fakes, models and test configuration in `58504e2a..3d1788d1`,
+and the earlier changes of the classes in the last two rows. No checker and no code of `tools/simulator/src/main` changed.
+
+| Test | Verdict |
+|---|---|
+| `IngestScenarioTest` | The test was wrong: a poll can list a drop before its event arrives. The earlier case fails for 2 of 300 seeds at `881d1727` and 5 at `b853ce58`, each by the reason `COLLECTION_REPLACED` of its single re-snapshot. But the frozen reads of its replacement excluded that race. Restored: one case has the earlier setup and accepts either reason, and one forces the poll to be first. All three require exactly one re-snapshot, and pass for 300 seeds |
+| The gateway's `ModelCluster` | As strict. A bump raises the ceiling, because the real counter never exceeds it either. At `b853ce58`, the tests of `gateway.sync` also pass without that change, and with an epoch from the start |
+| `UnroutedStreamTest` | As strict. The case that misses both routing changes first records an epoch, which a real cluster has before its first bump. Its [fix was reverted](bug-bypassed-stream-confirms-early.md), so it is an expected failure again, by its early write checkpoint |
+| `RenameDetectorTest` | Changed with the behavior. The inverted case had required the exemption that [lost a delete](bug-further-uses-of-temporary-names.md), and still requires the exact events. `UnreportedChangeTest` requires that a possible delete of an unknown key causes no scan. The [needless rescan](bug-cascading-deletes-rescan.md) for a known key is an expected failure |
+| `PipelineTermTest` | It has the earlier assertions, but is weaker in one respect: it misses a pipeline that only sometimes exceeds the default failure timeout, and never 5 s. The machine's load has the same effect, so a stricter bound would be flaky |
+| `CollectionScanIT` | Changed with the behavior. The chunk of a missing collection has `ABSENT_IDENTITY`, and is still compared exactly |
+| `service/cluster/pom.xml`, `ElectionTest`, `RatisInternalsTest` | Fewer tests run at once. Their timeouts and assertions are unchanged |
+| `FeedTest`, `StreamConditionsTest`, `StreamStateMachineTest`, `ClusterIdentityIT`, `FullDiskMigrationIT` | As strict. They have new arguments, fields or extracted methods, and the same faults and assertions |
+| `StoreMaintenanceTest`, `ChunkScanTest` | As strict. Each shares its setup with a new case, and the fake index now respects `maxCount` |
+| `FakeSentinelStore`, the gateway's `ModelStream`, `SimulatedClient` | As strict. The store refuses a connection that the caller does not accept, as the real one does. The stream fills new fields. The client tolerates a further error only if a test names its code |

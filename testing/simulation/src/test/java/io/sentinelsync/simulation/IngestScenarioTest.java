@@ -279,11 +279,7 @@ class IngestScenarioTest extends ScenarioTestBase {
 
     @Test
     void resnapshotsOnlyStreamThatReadsDroppedCollection() {
-        source.putDocument("parts", 1, FIRST_OWNER, false);
-        ModelStream other = simulation.addStream(FIRST_OWNER, CollectionFilter.of(List.of("parts"), List.of()));
-        simulation.awaitConvergence();
-        loop.runFor(Duration.ofSeconds(5));
-        other.directCursorCount = 0;
+        ModelStream other = addPartsStream();
 
         // A poll that listed the drop before its event arrived would report another reason.
         source.frozenReadState = source.getLastCommit();
@@ -292,6 +288,35 @@ class IngestScenarioTest extends ScenarioTestBase {
         source.frozenReadState = null;
 
         assertResnapshotsOnce(ReplicatorError.CHANGE_STREAM_INVALIDATED);
+        assertThat(other.getProgress().resnapshotCount()).isZero();
+        assertThat(other.directCursorCount).isZero();
+    }
+
+    @Test
+    void resnapshotsOnceIfEventOfDropRacesWithPoll() {
+        ModelStream other = addPartsStream();
+
+        source.moveCollection(ORDERS, null, true);
+        simulation.awaitConvergence();
+
+        var cause = ReplicatorError.valueOf(stream.events.get(0).code());
+        assertThat(cause).isIn(ReplicatorError.CHANGE_STREAM_INVALIDATED, ReplicatorError.COLLECTION_REPLACED);
+        assertResnapshotsOnce(cause);
+        assertThat(other.getProgress().resnapshotCount()).isZero();
+        assertThat(other.directCursorCount).isZero();
+    }
+
+    @Test
+    void resnapshotsOnceIfPollPrecedesEventOfDrop() {
+        ModelStream other = addPartsStream();
+        source.advancesHeldCursors = true;
+        source.holdsCursors = true;
+
+        source.moveCollection(ORDERS, null, true);
+        simulation.runUntil(() -> stream.getProgress().resnapshotCount() > 0);
+        source.holdsCursors = false;
+
+        assertResnapshotsOnce(ReplicatorError.COLLECTION_REPLACED);
         assertThat(other.getProgress().resnapshotCount()).isZero();
         assertThat(other.directCursorCount).isZero();
     }
@@ -409,6 +434,15 @@ class IngestScenarioTest extends ScenarioTestBase {
         stream.electLeader();
 
         assertAppliedEveryWriteOnce();
+    }
+
+    private ModelStream addPartsStream() {
+        source.putDocument("parts", 1, FIRST_OWNER, false);
+        ModelStream other = simulation.addStream(FIRST_OWNER, CollectionFilter.of(List.of("parts"), List.of()));
+        simulation.awaitConvergence();
+        loop.runFor(Duration.ofSeconds(5));
+        other.directCursorCount = 0;
+        return other;
     }
 
     /** Lets each spool record alone, with no copying, for longer than the source's retention. Then starts everything. */
