@@ -15,3 +15,7 @@
 - **Tests.** `FeedTest.keepsBucketFeedAtMemberThatIsAheadOfLeaderWithoutFollower` and `readsNoHeadFromForkThatIsAheadOfIntactMember`; `VoterHistoryTest`.
 - **Cost.** Up to 34 more bytes in a reply, which earlier releases omit and ignore. The search for a sole voter takes up to 1 s while a joining member is silent.
   While a stream grows from one member and all joining members are down, another node that has to search for the leader finds none, until one of them returns, fails or is removed.
+- **Still open.** An independent model tester showed that cost on real processes, with one data node that had restarted, a separate gateway and a joining node with a blocked port.
+  After a pause of the data node for 3 s, a client waited 297 s, until the joining node counted as failed; it waited 1 s before the second fix. `node remove` ends the wait.
+  `MemberLocator.requiresComparison` counts every placed member, also one that never answered. The fix stays, because the alternative is a wrong answer.
+  `FeedTest.readsHeadFromSoleVoterWhoseJoiningMemberNeverAnswered` is expected to fail. To tell that case from a fork, the locator needs another input: whether the member ever became a voter.

@@ -9,3 +9,5 @@
   If a secondary is also under `fsyncLock`, the next confirmation took 15 to 24 s in three runs, against 0.3 to 0.6 s before the fix. No data was wrong. According to the code, that member
   accepts the token and delivers nothing, so it counts as refusing only once it is stale, after 10 s. With that member unlocked or stopped, the confirmation took at most 1.2 s.
 - **What remains.** If such a member delivers an update without a post-image in an earlier batch than the sentinel event, that collection is scanned again.
+- **Still open.** The wait for a locked secondary starts at the first refusal, however long that member has been behind. No fix was attempted.
+  `MemberSelectorTest.losesPositionWithoutWaitForSecondaryThatStoppedReplicatingEarlier` is expected to fail.

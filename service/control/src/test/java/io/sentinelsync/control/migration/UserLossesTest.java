@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UserLossesTest {
     private static final int USER_COUNT = 20;
@@ -136,6 +137,31 @@ class UserLossesTest {
                 .singleElement()
                 .asString()
                 .contains("[stock]", "[stok]");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A function hides the comparison with the key; see journal/bug-mistyped-claim-without-clients.md",
+            withExceptions = AssertionError.class)
+    void reportsMistypedKeyThatIsComparedThroughFunctionWithoutUsers() {
+        String rules = RULES.replace(
+                "owner = auth.parameter('employee')",
+                "owner IN (SELECT value FROM json_each(auth.parameter('teams')) WHERE lower(key) = 'region')");
+
+        assertThat(UserLosses.describeLosses(
+                        List.of(), createVersion(rules), createVersion(rules.replace("'region'", "'regoin'"))))
+                .isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only sampled users reveal it; see journal/bug-mistyped-claim-without-clients.md",
+            withExceptions = AssertionError.class)
+    void reportsRemovedAutoSubscribeWithoutUsers() {
+        String rules = RULES.replace("own:\n    auto_subscribe: true", "own:");
+
+        assertThat(UserLosses.describeLosses(List.of(), createVersion(RULES), createVersion(rules)))
+                .isNotEmpty();
     }
 
     @Test

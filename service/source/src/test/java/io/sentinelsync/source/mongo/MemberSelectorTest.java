@@ -24,6 +24,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberSelectorTest {
     private static final ClusterDescription CLUSTER = new ClusterDescription(
@@ -79,6 +80,42 @@ class MemberSelectorTest {
         }
 
         assertThat(lostAtSeconds.stream().findFirst()).isEqualTo(isLagging ? Optional.of(10) : Optional.empty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The wait starts at the first refusal; see journal/bug-resynced-member-lacks-post-images.md",
+            withExceptions = AssertionError.class)
+    void losesPositionWithoutWaitForSecondaryThatStoppedReplicatingEarlier() {
+        long startNanos = System.nanoTime() - HOURS.toNanos(1);
+        ServerDescription primary = ServerDescription.builder(describeMember("first.invalid"))
+                .type(ServerType.REPLICA_SET_PRIMARY)
+                .build();
+        ServerDescription secondary = describeMember("second.invalid");
+        var cluster = new ClusterDescription(
+                ClusterConnectionMode.MULTIPLE, ClusterType.REPLICA_SET, List.of(primary, secondary));
+        var health = new ServerHealth();
+        var selector = new MemberSelector(health);
+        var request = new MemberSelector.Request(ReadPreference.primary(), 0, CollectionFilter.NONE, false);
+        var token = new ResumeToken(Bytes.fromUtf8("before-sentinel-event"));
+        var refusal = new SourceException(SourceError.RESUME_TOKEN_EXPIRED, "The post-image was not stored.");
+        boolean isPositionLost = false;
+
+        // The secondary is locked from second 0. From second 60, the cursor is reopened every second.
+        for (int second = 0; second < 65; second++) {
+            long nowNanos = startNanos + SECONDS.toNanos(second);
+            health.getMemberLag().recordPosition(primary.getAddress(), 1 + second, nowNanos);
+            health.getMemberLag().recordPosition(secondary.getAddress(), 0, nowNanos);
+            if (second >= 60) {
+                selector.beginCursor(request, token, nowNanos);
+                ServerAddress server = selector.selectServer(cluster, nowNanos).orElseThrow();
+                isPositionLost |= server.equals(primary.getAddress())
+                        && selector.classifyError(refusal, server, cluster, nowNanos)
+                                .equals(refusal);
+            }
+        }
+
+        assertThat(isPositionLost).isTrue();
     }
 
     private static ServerAddress openCursor(MemberSelector selector, long nowNanos) {

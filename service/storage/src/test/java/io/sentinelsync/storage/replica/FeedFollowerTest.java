@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedFollowerTest {
     private static final int MIB = 1 << 20;
@@ -75,6 +76,47 @@ class FeedFollowerTest {
             replicaTasks.take().run();
             follower.closeSubscription();
             assertThat(store.getHead().position().index()).isEqualTo(logIndexes[4]);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Storage stops at the same free space as the log; see journal/bug-full-disks-leave-one-storage-copy.md",
+            withExceptions = AssertionError.class)
+    void appliesCheckpointThatWasCommittedBeforeDiskFilled(@TempDir Path directory) throws InterruptedException {
+        var diskBudget = new DiskBudget();
+        diskBudget.recordSpace(1024 * MIB, 65 * MIB);
+        var model = new ModelStream(1);
+        var replicaTasks = new LinkedBlockingQueue<Runnable>();
+        Duration interval = Duration.ofDays(10_000);
+        try (var resources = new RocksResources(64 * MIB);
+                BucketStore store = BucketStore.open(resources, directory, EngineLimits.DEFAULT);
+                var environment = new ReplicaEnvironment(
+                        null,
+                        null,
+                        new SimpleMeterRegistry(),
+                        diskBudget,
+                        new BackgroundBudget(1, System.nanoTime()),
+                        failure -> {},
+                        new FakeFeeds(model, new AtomicLong()),
+                        resources,
+                        new StorageSettings(directory, 1, interval, interval, interval, 1, interval))) {
+            store.initializePartitions(PartitionSets.toBitSet(Set.of(Buckets.getPartition("manuals"))));
+            var follower = new FeedFollower(
+                    environment, new StreamId(1), store, replicaTasks::add, entry -> {}, failure -> {});
+            model.putRow("manuals", 0, 100);
+            long committedIndex = model.commitEntry(true).head().position().index();
+            follower.updateSubscription();
+            Runnable applyBatch = replicaTasks.take();
+
+            // Half of the reserve is 64 MiB.
+            diskBudget.recordSpace(1024 * MIB, 63 * MIB);
+            follower.updateSubscription();
+            applyBatch.run();
+            follower.closeSubscription();
+
+            assertThat(store.getHead().position().index()).isEqualTo(committedIndex);
         }
     }
 }

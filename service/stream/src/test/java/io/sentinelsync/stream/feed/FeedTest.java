@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
@@ -260,6 +262,19 @@ class FeedTest {
         commitEntry(StreamState.STREAMING, "x");
         failedAddresses.add(members.get(0).rpc.getAddress());
         members.get(0).rpc.close();
+
+        resumeSecondMemberAlone(1, 0);
+
+        assertThat(client.readLatestHead(STREAM).join().position().index()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The sole voter looks like an old founder; see journal/bug-gateway-follows-old-founder.md",
+            withExceptions = CompletionException.class)
+    void readsHeadFromSoleVoterWhoseJoiningMemberNeverAnswered() {
+        members.get(0).rpc.close();
+        members.get(1).appendEntry(StreamState.STREAMING, "x");
 
         resumeSecondMemberAlone(1, 0);
 
