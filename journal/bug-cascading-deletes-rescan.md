@@ -19,3 +19,6 @@ deleted each entry and then its order, and dropped the queue. With 200 ms of lag
 2 and 1 rescans and 0.26 s. That cost is accepted, because the exemption lost deletes.
 
 **Tests.** `ignoresDeleteInCollectionThatWasLoadedUnderAnotherName` and `ignoresDeleteInDroppedQueueBeforeDeleteInSelectedCollection` of `RenameDetectorTest` are expected to fail.
+
+**After a swap.** Deletes from a renamed collection and then from its replacement have the same effect. A later tester saw 17 to 25 rescans in 30 s, against 2 before the fix for lost deletes.
+`RenameDetectorTest.ignoresDualDeleteAfterCollectionSwap` is expected to fail.

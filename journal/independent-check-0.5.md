@@ -39,3 +39,29 @@ Two further independent model testers ran the earlier checkers unchanged.
 | Both | | Upgrades and downgrades, role changes, removals and restores, 105,162 checkpoints | No violation |
 
 The first four runs had 49,470 checkpoints and 12,980 answers. No time limit was checked.
+
+## At commit 881d172
+
+Five records with 84,539 checkpoints and 19,822 answers broke none of P1 to P5: MongoDB 7 with seeds 8401 and 8417, MongoDB 8 with 8410, and the simulator with 8404 and 8407.
+Their faults included power loss, I/O errors and full disks. The tester changed the checker to accept origin markers, and it still detected ten planted corruptions.
+
+## At commit 66be8e5, after the last fix
+
+| Source | Seed | Faults and actions | Answers | Result |
+|---|---|---|---|---|
+| MongoDB 7 | 9501 | Kills, partitions, damaged disks, deployments | 5,742 | No violation |
+| Simulator | 9502 | The same, and a damaged sentinel | 3,103 | No violation |
+| MongoDB 7 | 9504 | A rolling upgrade from 0.4.0 with faults | 5,971 | No violation |
+| Simulator | 9505 | The same | 4,907 | No violation |
+| MongoDB 8 | 9512 | Loss of all nodes, membership changes | 11,448 | The checker rejected the 404 that clients got between that loss and `metadata restore` |
+| Simulator | 9513 | Loss of all nodes, partitions, drops and `$out` | 5,422 | The same, 125 repeated PUTs, and 15 checkpoints that were no state of the source |
+
+Only the first of those 15 checkpoints was traced. It answered no request and followed a `$out`, which is a [documented limit](../docs/guarantees.md#limits).
+
+| Result | Promises |
+|---|---|
+| Held | No early answer, rising checkpoints, visible re-snapshots, whole transactions on MongoDB, changes of rules, the sentinel's repair, the upgrade, the restore of an export |
+| Held, except in run 9513 | Each change once and in order; consistent checkpoints |
+| Exceeded on saturated cores | One response took 22.8 s instead of 20, and one keepalive 22.06 s instead of 22 |
+| Not held for a client that changes its rule set | The last checkpoint during a snapshot. It gets 503, which is [a cost of rising IDs](bug-lower-checkpoint-in-other-rule-set.md) |
+| Not checked | Latency, capacity and memory limits, hours of idleness, TLS and JWKS, WebSockets, most of the rules language and of the commands; clock faults, full disks and power loss |

@@ -93,3 +93,5 @@ and the earlier changes of the classes in the last two rows. No checker and no c
 | `FeedTest`, `StreamConditionsTest`, `StreamStateMachineTest`, `ClusterIdentityIT`, `FullDiskMigrationIT` | As strict. They have new arguments, fields or extracted methods, and the same faults and assertions |
 | `StoreMaintenanceTest`, `ChunkScanTest` | As strict. Each shares its setup with a new case, and the fake index now respects `maxCount` |
 | `FakeSentinelStore`, the gateway's `ModelStream`, `SimulatedClient` | As strict. The store refuses a connection that the caller does not accept, as the real one does. The stream fills new fields. The client tolerates a further error only if a test names its code |
+
+The same reviewer found that 66be8e5 had dropped two assertions of `RuleSetRestoreTest`. They are restored. Only a tester's script, and no test, shows that `metadata restore` calls the check for outdated rules.

@@ -258,6 +258,28 @@ class IngestLivenessTest extends ScenarioTestBase {
         assertThat(stream.checker.isAnswered(nonce)).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Each delete expires the checks in advance; see journal/bug-queue-doubles-lag.md",
+            withExceptions = AssertionError.class)
+    void answersWithinRequestTimeoutDuringLagAndDeletesOfReferenceKey() {
+        source.putDocument("parts", 0, FIRST_OWNER, false);
+        writeFor(Duration.ofSeconds(5));
+        for (int second = 0; second < 70; second++) {
+            loop.scheduleTask(Duration.ofSeconds(second), () -> {
+                source.deleteDocument("parts", 0);
+                source.putDocument("parts", 0, FIRST_OWNER, false);
+            });
+        }
+        raiseLag(spools, 11);
+        writeFor(Duration.ofSeconds(25));
+
+        long nonce = stream.requestCheckpoint();
+        writeFor(Duration.ofSeconds(20));
+
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
+    }
+
     /** Random faults that last beyond the retention. No disk is erased while it might have the only copy of an event. */
     @Test
     void keepsPositionUnderRandomLagsRestartsAndReadFailures() {

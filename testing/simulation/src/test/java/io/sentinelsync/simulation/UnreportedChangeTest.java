@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request follows a change for which the source has no event. Its answer must include that change (P3). */
 @ParameterizedClass(name = "seed={0}")
@@ -345,6 +346,33 @@ class UnreportedChangeTest extends ScenarioTestBase {
         putParts(0, 10);
         simulation.truncateCollection(PARTS);
         loop.scheduleTask(Duration.ofSeconds(5), () -> source.holdsCursors = false);
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An update of the new collection excuses the missing key; see journal/bug-rename-after-out.md",
+            withExceptions = AssertionError.class)
+    void answersAfterOutThatIsFollowedByRenameAndUpdate() {
+        source.maxReadLagCommits = 0;
+        putParts(0, 10);
+        assertConvergesWithoutResnapshot();
+        Runnable failRead = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The read has timed out.");
+        };
+        source.beforeProbe = failRead;
+        simulation.truncateCollection(PARTS);
+        source.beforeCheck = () -> {
+            source.beforeCheck = () -> {};
+            source.beforePoll = failRead;
+            loop.scheduleTask(Duration.ofMillis(500), () -> source.beforePoll = () -> {});
+            loop.scheduleTask(Duration.ZERO, () -> {
+                simulation.moveCollectionSilently(PARTS, null);
+                source.renameIntoRules(PARTS, FIRST_OWNER);
+                putParts(0, 1);
+            });
+        };
 
         assertAnswerEqualsSource();
     }

@@ -71,8 +71,13 @@ class RuleSetRestoreTest {
             RuleSetRestore.checkNotOutdated(earlier, Map.of(), later);
             RuleSetRestore.checkNotOutdated(later, Map.of(), MetadataView.EMPTY);
             RuleSetRestore.checkNotOutdated(createMetadata(3, "# A comment\n" + RULES), Map.of(), earlier);
-            RuleSetRestore.restoreRuleSets(later, Map.of(), earlier, new MetadataChanges());
         });
+        assertThat(RuleSetRestore.restoreRuleSets(later, Map.of(), earlier, new MetadataChanges()))
+                .isEmpty();
+        assertThat(RuleSetRestore.restoreRuleSets(earlier, Map.of(), later, new MetadataChanges()))
+                .isEmpty();
+        assertThat(RuleSetRestore.restoreRuleSets(createMetadata(3, RULES), Map.of(), earlier, new MetadataChanges()))
+                .isEmpty();
     }
 
     private static MetadataView createMetadata(int version, String rulesText) {

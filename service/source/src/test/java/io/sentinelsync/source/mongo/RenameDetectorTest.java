@@ -376,6 +376,21 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A possible delete is omitted only if the real one is in the same batch.",
+            withExceptions = AssertionError.class)
+    void ignoresDualDeleteAfterCollectionSwap() {
+        swapCollectionAndStoreWrites(1);
+        var delete = new DocumentChange("orders", createWrite("orders", 2, 1).key(), null);
+
+        List<ChangeEvent> events =
+                new ArrayList<>(detector.resolveEvents(List.of(new DocumentChange("archive", delete.key(), null))));
+        events.addAll(detector.resolveEvents(List.of(delete, SENTINEL)));
+
+        assertThat(events).containsExactly(delete, SENTINEL);
+    }
+
+    @Test
     void reportsEachUndeliveredWriteAfterCollectionSwapBeforeNextSentinel() {
         swapCollectionAndStoreWrites(1);
         DocumentChange delivered = createWrite("orders", 1, 1);
