@@ -6,3 +6,5 @@
 - **Fix.** A takeover from another owner raises each rule set's lower bound to the start of the new epoch, in the same update of the metadata.
 - **Test.** `SourceOwnershipTest.withholdsEarlierCheckpointsOnlyAfterTakeoverFromAnotherOwner`. Both variants of the tester's script pass.
 - **Cost.** Clients, which the displaced cluster was refusing, get no checkpoint until the re-snapshot is published.
+- **What remains.** If A was stopped throughout and B's sentinel is deleted, A sees only a deleted sentinel, after which it must serve its last checkpoint.
+  In one run of a second tester, cleared clients got that checkpoint. No test shows this case.
