@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rpc implements AutoCloseable {
     /** The highest feature level of this release, which it announces on every connection. */
-    public static final int SUPPORTED_FEATURE_LEVEL = 5;
+    public static final int SUPPORTED_FEATURE_LEVEL = 6;
 
     private record Route(Address peer, TrafficClass trafficClass) {}
 

@@ -19,7 +19,8 @@ public final class NodeReleases {
         VERSION_0_1("f8019b9", FeatureLevel.LEVEL_1),
         VERSION_0_2("36bac1b", FeatureLevel.LEVEL_2),
         VERSION_0_3("c0bc2ce", FeatureLevel.LEVEL_3),
-        VERSION_0_4("7764389", FeatureLevel.LEVEL_4);
+        VERSION_0_4("7764389", FeatureLevel.LEVEL_4),
+        VERSION_0_5("06f8aff", FeatureLevel.LEVEL_5);
 
         private final String commit;
         private final int featureLevel;

@@ -26,6 +26,8 @@ public record FeatureLevel(@JsonValue int value) {
 
     public static final FeatureLevel LEVEL_5 = new FeatureLevel(5);
 
+    public static final FeatureLevel LEVEL_6 = new FeatureLevel(6);
+
     /** The highest level that this release supports. */
     public static final FeatureLevel LATEST = new FeatureLevel(Rpc.SUPPORTED_FEATURE_LEVEL);
 
