@@ -18,7 +18,7 @@ public interface SentinelClient {
     /** Starts a new epoch unless {@code epoch} has already been replaced. The next bump then repairs the sentinel. */
     void reportDamage(long epoch, String reason);
 
-    /** Sets a {@link StreamFence} for {@code streamId} in the metadata, unless it has one. Does nothing below feature level 3. */
+    /** Sets a {@link StreamFence} for {@code streamId} in the metadata, unless it has one. */
     CompletableFuture<?> fenceStream(StreamId streamId);
 
     /**

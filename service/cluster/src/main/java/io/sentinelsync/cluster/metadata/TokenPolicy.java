@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredClaim {@code NAME=VALUE}, which a token must have too
  */
 public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim) {
-    /** The stored form of a policy that needs feature level 2. Any other is stored as its audience, as at level 1. */
+    /** The stored form of a policy with several audiences or a required claim. Any other is stored as its audience. */
     private record StoredPolicy(
             List<String> audiences, @Nullable String requiredClaim) {}
 
@@ -50,7 +50,9 @@ public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim
 
     @JsonValue
     Object toJson() {
-        return needsLevel2() ? new StoredPolicy(audiences, requiredClaim) : audiences.get(0);
+        return audiences.size() > 1 || requiredClaim != null
+                ? new StoredPolicy(audiences, requiredClaim)
+                : audiences.get(0);
     }
 
     public String formatSettings() {
@@ -96,11 +98,9 @@ public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim
                         value.isValueNode() && !value.isNull() && value.asText().equals(nameAndValue[1]));
     }
 
-    /** Throws unless every node can enforce this policy and a token for another rule set does not satisfy it too. */
+    /** Throws if a token for another rule set could satisfy this policy too. */
     public void checkAssignable(MetadataView metadata, String ruleSet) {
-        checkArgument(
-                !needsLevel2() || metadata.isEnabled(FeatureLevel.LEVEL_2),
-                "Several audiences or a required claim need feature level 2. Remedy: upgrade every node first.");
+
         for (RuleSetRecord other : metadata.list(RuleSetRecord.TABLE)) {
             TokenPolicy otherPolicy = other.tokenPolicy();
             boolean hasOwnClaim = requiredClaim != null
@@ -114,9 +114,5 @@ public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim
                         other.name());
             }
         }
-    }
-
-    private boolean needsLevel2() {
-        return audiences.size() > 1 || requiredClaim != null;
     }
 }

@@ -58,21 +58,13 @@ class TokenPolicyTest {
                 .hasMessageContaining("audience=mobile belongs to ruleSet=north");
     }
 
-    @Test
-    void refusesPolicyThatNodeAtLevel1CannotRead() {
-        TokenPolicy.ofAudience("web").checkAssignable(MetadataView.EMPTY, "north");
-
-        assertThatThrownBy(() -> NORTH.checkAssignable(MetadataView.EMPTY, "north"))
-                .hasMessageContaining("feature level 2");
-    }
-
     private static RuleSetRecord createRecord(TokenPolicy policy) {
         return new RuleSetRecord("north", policy, new StreamId(1), null, 0, 0, 0);
     }
 
     private static MetadataView createView(TokenPolicy northPolicy) {
         var changes = new MetadataChanges();
-        changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_2);
+
         changes.put(RuleSetRecord.TABLE.getKey("north"), createRecord(northPolicy));
         return MetadataView.EMPTY.applyChanges(1, changes);
     }

@@ -1,9 +1,6 @@
 package io.sentinelsync.control.migration;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -26,10 +23,7 @@ final class CheckpointLowerBounds {
      */
     static void recordDeletion(MetadataView metadata, Set<StreamRecord> deletedStreams, MetadataChanges changes) {
         if (!replaceEpochIfNoLogRemains(metadata, deletedStreams, changes)) {
-            // A sentinel writer of an earlier release never passes a fence, so a new rule set would report damage.
-            checkArgument(
-                    metadata.isEnabled(FeatureLevel.LEVEL_3),
-                    "Deleting one of several rule sets needs feature level 3. Remedy: upgrade every node first.");
+
             List<StreamId> streamIds =
                     deletedStreams.stream().map(StreamRecord::id).toList();
             DeletedCheckpoints.raiseHighestId(

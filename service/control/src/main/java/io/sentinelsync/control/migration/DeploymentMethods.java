@@ -2,7 +2,6 @@ package io.sentinelsync.control.migration;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -62,8 +61,7 @@ final class DeploymentMethods {
         String reason;
         if (request.asksForMigration()) {
             reason = "The deployment asks for a migration or sets its pace.";
-        } else if (!metadata.isEnabled(FeatureLevel.LEVEL_3)) {
-            reason = "A change in place needs featureLevel=3.";
+
         } else if (state.candidate() != null) {
             reason = "Another migration is in progress.";
         } else if (!request.overridePolicy(state.tokenPolicy()).equals(state.tokenPolicy())

@@ -2,7 +2,6 @@ package io.sentinelsync.control.migration;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.ServerError;
@@ -97,8 +96,7 @@ public final class MigrationController implements AutoCloseable {
     }
 
     private void advanceRuleSet(RuleSetState state, double elapsedSeconds) {
-        if (cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_5)
-                && !state.withDeployedPolicies().equals(state)) {
+        if (!state.withDeployedPolicies().equals(state)) {
             commitStep(state, state.withDeployedPolicies());
             return;
         }
@@ -198,11 +196,8 @@ public final class MigrationController implements AutoCloseable {
                 OptionalLong.empty());
     }
 
-    /** Returns nothing below feature level 3, because a sentinel writer of an earlier release never passes a fence. */
     private OptionalLong fenceLostStream(StreamId streamId) {
-        if (!cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_3)) {
-            return OptionalLong.empty();
-        }
+
         MetadataView fenced = cluster.metadata()
                 .update((metadataView, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), metadataView, changes))
                 .join();

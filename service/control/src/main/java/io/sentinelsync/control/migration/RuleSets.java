@@ -10,7 +10,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
@@ -268,7 +267,7 @@ public final class RuleSets {
             RuleSetState state = existing.isPresent()
                     ? keepStream(current.get(), deployment)
                     : addDeployment(current.get(), deployment);
-            checkPolicyEnforceable(metadataView, state, policy);
+
             return requestPolicy(state, policy, stream.id(), existing.isEmpty(), users);
         });
         RuleSetState after = transition.after();
@@ -365,9 +364,7 @@ public final class RuleSets {
         metadata.update((metadataView, changes) -> {
                     Optional<RuleSetState> current = RuleSetState.findIn(metadataView, name);
                     RuleSetState next = updater.apply(metadataView, current);
-                    if (!metadataView.isEnabled(FeatureLevel.LEVEL_5)) {
-                        next = next.withoutRevisionPolicies();
-                    }
+
                     next.writeTo(metadataView, changes);
                     if (policyHistory != null) {
                         policyHistory.writeTo(name, metadataView, changes);
@@ -486,16 +483,6 @@ public final class RuleSets {
     /** A restriction that was deployed without rules holds for all versions. */
     private static RuleSetState finalizePolicy(RuleSetState state) {
         return state.isPolicyTiedToRules() ? state : state.withRestrictedVersions();
-    }
-
-    /** Throws if {@code policy} is for one of several versions, and a gateway could apply it to all of them. */
-    private static void checkPolicyEnforceable(MetadataView metadataView, RuleSetState state, TokenPolicy policy) {
-        if (!policy.equals(state.tokenPolicy())
-                && (state.candidate() != null || state.isChangingInPlace())
-                && !metadataView.isEnabled(FeatureLevel.LEVEL_5)) {
-            throw state.createConflict(
-                    "needs featureLevel=5 to change the audience or the required claim while its rules change, or to accept further tokens after a change in place. Remedy: upgrade every node, or first complete a change of the rules with --migrate.");
-        }
     }
 
     private static RuleSetState getState(MetadataView metadataView, String name) {

@@ -2,7 +2,6 @@ package io.sentinelsync.control.migration;
 
 import com.google.common.base.Suppliers;
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
@@ -36,10 +35,8 @@ public final class StreamComparison {
     List<String> listHoldReasons(StreamRecord active, StreamRecord candidate) {
         MetadataView metadata = cluster.metadata().getView();
         StreamLoss loss = StreamLoss.readFrom(metadata, active.id());
-        // Nodes of level 1 cannot count, and a stream without a log has no index and serves nobody.
-        if (!metadata.isEnabled(FeatureLevel.LEVEL_2)
-                || loss == StreamLoss.LOG
-                || candidate.rulesText().equals(active.rulesText())) {
+        // A stream without a log has no index and serves nobody.
+        if (loss == StreamLoss.LOG || candidate.rulesText().equals(active.rulesText())) {
             return List.of();
         }
         CompiledRules activeRules = active.compileRules(findPublishedRules(active), database);

@@ -1,7 +1,6 @@
 package io.sentinelsync.control.migration;
 
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.Codec;
@@ -29,11 +28,10 @@ public final class UserSampler {
 
     record Sample(List<RequestContext> users) {}
 
-    /** The request is the name of a rule set. Nodes of feature level 3 serve it. */
+    /** The request is the name of a rule set. */
     private static final RpcMethod<String, Sample> SAMPLE_USERS = new RpcMethod<>(
             "migration.sampleUsers", TrafficClass.BULK, Codec.ofJson(String.class), Codec.ofJson(Sample.class));
 
-    /** Nodes of feature level 5 serve it. */
     private static final RpcMethod<String, Sample> SAMPLE_RECENT_USERS = new RpcMethod<>(
             "migration.sampleRecentUsers", TrafficClass.BULK, Codec.ofJson(String.class), Codec.ofJson(Sample.class));
 
@@ -61,16 +59,14 @@ public final class UserSampler {
 
     /** Returns connected users, or the users who connected last if none is connected. */
     public List<RequestContext> sampleConnectedOrRecentUsers(String ruleSet) {
-        List<RequestContext> users = collectSample(SAMPLE_USERS, FeatureLevel.LEVEL_3, ruleSet);
-        return users.isEmpty() ? collectSample(SAMPLE_RECENT_USERS, FeatureLevel.LEVEL_5, ruleSet) : users;
+        List<RequestContext> users = collectSample(SAMPLE_USERS, ruleSet);
+        return users.isEmpty() ? collectSample(SAMPLE_RECENT_USERS, ruleSet) : users;
     }
 
     /** Blocks. Throws if the sample is empty and a live gateway did not answer, because that one can have users. */
-    private List<RequestContext> collectSample(RpcMethod<String, Sample> method, FeatureLevel level, String ruleSet) {
+    private List<RequestContext> collectSample(RpcMethod<String, Sample> method, String ruleSet) {
         List<NodeRecord> gateways = cluster.metadata().getView().list(NodeRecord.TABLE).stream()
-                .filter(node -> node.hasRole(Role.GATEWAY)
-                        && node.supportedFeatureLevel().isAtLeast(level)
-                        && cluster.liveness().isAlive(node.id()))
+                .filter(node -> node.hasRole(Role.GATEWAY) && cluster.liveness().isAlive(node.id()))
                 .toList();
         Map<NodeId, Sample> samples =
                 cluster.callLiveNodes(gateways, method, ruleSet, CALL_TIMEOUT).join();

@@ -6,7 +6,6 @@ import io.micrometer.core.instrument.Tags;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.PeriodicTasks;
 import java.util.List;
@@ -71,7 +70,6 @@ public final class HealthMonitor implements AutoCloseable {
 
     private long countLowerLiveNodes() {
         return cluster.metadata().getView().list(NodeRecord.TABLE).stream()
-                .filter(node -> !node.supportedFeatureLevel().equals(FeatureLevel.LEVEL_1))
                 .map(NodeRecord::id)
                 .filter(nodeId -> nodeId.compareTo(cluster.nodeId()) < 0
                         && cluster.liveness().isAlive(nodeId))

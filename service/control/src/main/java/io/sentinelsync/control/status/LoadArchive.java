@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -99,9 +98,8 @@ final class LoadArchive {
     }
 
     private static boolean isArchivist(MetadataView metadata, NodeId nodeId) {
-        return metadata.isEnabled(FeatureLevel.LEVEL_2)
-                && metadata.get(MetadataPlacement.KEY)
-                        .filter(placement -> placement.hasMember(nodeId))
-                        .isPresent();
+        return metadata.get(MetadataPlacement.KEY)
+                .filter(placement -> placement.hasMember(nodeId))
+                .isPresent();
     }
 }

@@ -3,7 +3,6 @@ package io.sentinelsync.control.status;
 import static io.sentinelsync.control.status.Condition.Severity.CRITICAL;
 import static io.sentinelsync.control.status.Condition.Severity.WARNING;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
@@ -48,11 +47,8 @@ final class NodeConditions {
         return builder.conditions;
     }
 
-    /** Returns none while a node runs a release whose command line cannot decode the code. */
     static List<Condition> listRemovals(List<NodeView> nodes) {
-        if (!nodes.stream().allMatch(node -> node.supportedFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5))) {
-            return List.of();
-        }
+
         return nodes.stream()
                 .filter(node -> node.state().equals("removing"))
                 .map(
@@ -64,11 +60,8 @@ final class NodeConditions {
                 .toList();
     }
 
-    /** Returns none while a node runs a release whose command line cannot decode the code. */
     static List<Condition> listClientsAhead(List<NodeView> nodes) {
-        if (!nodes.stream().allMatch(node -> node.supportedFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5))) {
-            return List.of();
-        }
+
         List<Condition> conditions = new ArrayList<>();
         for (NodeView node : nodes) {
             NodeReport report = node.report();

@@ -1,11 +1,9 @@
 package io.sentinelsync.control.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -33,18 +31,6 @@ class CheckpointLowerBoundsTest {
 
         metadata.update(second::removeFrom);
         assertThat(SentinelEpoch.readFrom(metadata.getView()).firstCounter()).isGreaterThan(EPOCH.ceiling());
-    }
-
-    @Test
-    void refusesDeletionThatNeedsFenceDuringUpgrade() {
-        RuleSetState first = createRuleSet("first", 1);
-        createRuleSet("second", 2);
-        metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_2));
-
-        assertThatThrownBy(() -> metadata.update(first::removeFrom).join()).hasMessageContaining("feature level 3");
-
-        assertThat(SentinelEpoch.readFrom(metadata.getView())).isEqualTo(EPOCH);
-        assertThat(RuleSetState.findIn(metadata.getView(), "first")).isPresent();
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
@@ -32,19 +31,8 @@ class InPlaceCommandTest {
 
     @BeforeEach
     void deployFirstVersion() {
-        setFeatureLevel(FeatureLevel.LEVEL_3);
+
         deployRules("first");
-    }
-
-    @Test
-    void migratesBelowFeatureLevel3AndWritesNoHistory() {
-        setFeatureLevel(FeatureLevel.LEVEL_2);
-
-        assertThat(ruleSets.planDeployment("north", createRequest("second", null, false))
-                        .reason())
-                .contains("featureLevel=3");
-        assertThat(deployRules("second").streamCreated()).isTrue();
-        assertThat(getState().listStreams()).map(StreamRecord::history).containsOnlyNulls();
     }
 
     @Test
@@ -120,19 +108,10 @@ class InPlaceCommandTest {
         assertThatThrownBy(() -> applyAction("rollback")).hasMessageContaining("has no migration");
     }
 
-    @Test
-    void refusesAudienceWithRulesBelowFeatureLevel5() {
-        assertThatThrownBy(() -> ruleSets.deployRules("north", createRequest("second", List.of("other"), false), 0))
-                .hasMessageContaining("featureLevel=5");
-
-        ruleSets.deployRules("north", createRequest("first", List.of("other"), false), 0);
-        assertThat(getState().tokenPolicy().audiences()).containsExactly("other");
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void opensNoEarlierRevisionToALaterAudience(int publishedRevision) {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
+
         deployRules("second");
         metadata.update(getState().updateHistory(history -> history.withPublished(publishedRevision))::writeTo)
                 .join();
@@ -154,7 +133,7 @@ class InPlaceCommandTest {
     @ParameterizedTest
     @ValueSource(strings = {"rollback", "abort", "pause"})
     void opensNoChangedStreamToAudienceOfDiscardedMigration(String action) {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
+
         deployRules("second");
         ruleSets.deployRules("north", createRequest("third", List.of("north", "mobile"), false), 0);
         applyAction(action);
@@ -168,7 +147,7 @@ class InPlaceCommandTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void discardsStreamOfMistypedAudienceAtItsCorrection(boolean isHeld) {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
+
         deployRules("second");
         if (isHeld) {
             users.add(new RequestContext("{\"aud\": [\"north\"]}", "{}", true, List.of()));
@@ -185,7 +164,7 @@ class InPlaceCommandTest {
 
     @Test
     void migratesChangedStreamToRemoveARequiredClaimButNotToAddOne() {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
+
         deployRules("second");
         String rules = getState().active().rulesText();
 
@@ -198,7 +177,7 @@ class InPlaceCommandTest {
 
     @Test
     void refusesConfirmationThatOpensChangedStreamToAFurtherAudience() {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
+
         deployRules("second");
         var held = new TokenPolicyChange(getState().tokenPolicy(), TokenPolicy.ofAudience("mobile"), null, "Held.");
         metadata.update(getState().withPolicyChange(held)::writeTo).join();
@@ -207,18 +186,8 @@ class InPlaceCommandTest {
     }
 
     @Test
-    void refusesFurtherAudienceOfChangedStreamBelowFeatureLevel5() {
-        deployRules("second");
-        metadata.update(getState().updateHistory(history -> history.withPublished(1))::writeTo)
-                .join();
-
-        assertThatThrownBy(() -> ruleSets.deployRules("north", createRequest("second", List.of("other"), false), 0))
-                .hasMessageContaining("featureLevel=5");
-    }
-
-    @Test
     void refusesChangeInPlaceToRulesThatPrecedeAnAddedAudience() {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
+
         deployRules("second");
         ruleSets.deployRules("north", createRequest("second", List.of("north", "mobile"), false), 0);
         metadata.update(new RuleSetState(getState().tokenPolicy(), getState().getLatestVersion(), null, 0)::writeTo)
@@ -229,7 +198,7 @@ class InPlaceCommandTest {
 
     @Test
     void opensPreviousRulesToAudienceOfHeldChangeOnlyAtItsConfirmation() {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
+
         deployRules("typo");
         applyAction("confirm");
         List<String> audiences = List.of("north", "mobile");
@@ -248,7 +217,7 @@ class InPlaceCommandTest {
 
     @Test
     void keepsPolicyOfEarlierRevisionUntilTheLaterOneIsPublished() {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
+
         deployRules("second");
         String rules = getState().active().rulesText();
 
@@ -302,11 +271,6 @@ class InPlaceCommandTest {
         assertThat(renamed.deployRules("north", createRequest("third", null, false), 0)
                         .version())
                 .isEqualTo(3);
-    }
-
-    private void setFeatureLevel(FeatureLevel level) {
-        metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, level))
-                .join();
     }
 
     private DeployResult deployRules(String column) {

@@ -87,26 +87,24 @@ class NodeConditionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"removing, 5, 1", "draining, 5, 0", "removing, 4, 0"})
-    void reportsUnfinishedRemovalFromFeatureLevelFive(String state, int level, int expectedCount) {
-        var node = new NodeView(NODE, new Address("localhost", 1), "", List.of(), state, new FeatureLevel(level), null);
+    @CsvSource({"removing, 1", "draining, 0"})
+    void reportsUnfinishedRemoval(String state, int expectedCount) {
+        var node = new NodeView(NODE, new Address("localhost", 1), "", List.of(), state, FeatureLevel.LATEST, null);
 
         assertThat(NodeConditions.listRemovals(List.of(node)))
                 .hasSize(expectedCount)
                 .allMatch(condition -> condition.code() == Condition.Code.NODE_REMOVING);
     }
 
-    @ParameterizedTest
-    @CsvSource({"5, 1", "4, 0"})
-    void reportsClientsAheadFromFeatureLevelFive(int level, int expectedCount) {
+    @Test
+    void reportsClientsAhead() {
         var clients = Map.of("ruleSet", "north", "connectionCount", 2, "exampleUserId", "ana", "exampleOpId", 7);
         NodeReport report =
                 Json.MAPPER.convertValue(Map.of("gateway", Map.of("clientsAhead", List.of(clients))), NodeReport.class);
-        var node = new NodeView(
-                NODE, new Address("localhost", 1), "", List.of(), "ready", new FeatureLevel(level), report);
+        var node = new NodeView(NODE, new Address("localhost", 1), "", List.of(), "ready", FeatureLevel.LATEST, report);
 
         assertThat(NodeConditions.listClientsAhead(List.of(node)))
-                .hasSize(expectedCount)
+                .hasSize(1)
                 .allMatch(condition -> condition.code() == Condition.Code.CLIENTS_AHEAD
                         && condition.message().contains("\"ana\" with opId=7"));
     }
@@ -121,7 +119,7 @@ class NodeConditionsTest {
 
     private static List<String> listConditions(String state, Map<String, Object> reportFields) {
         NodeReport report = Json.MAPPER.convertValue(reportFields, NodeReport.class);
-        var node = new NodeView(NODE, new Address("localhost", 1), "", List.of(), state, FeatureLevel.LEVEL_2, report);
+        var node = new NodeView(NODE, new Address("localhost", 1), "", List.of(), state, FeatureLevel.LATEST, report);
         return NodeConditions.listConditions(node, REACHABLE_NODES, NOW).stream()
                 .map(condition -> "%s %s %s".formatted(condition.severity(), condition.code(), condition.message()))
                 .toList();

@@ -3,7 +3,6 @@ package io.sentinelsync.gateway.service;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -31,11 +30,11 @@ import java.util.function.Supplier;
 final class PeerFeedCheck {
     record Query(List<StreamId> liveStreams, List<StreamId> lostStreams) {}
 
-    /** Needs feature level 4. Returns whether the called gateway serves all live streams and one of the lost ones. */
+    /** Returns whether the called gateway serves all live streams and one of the lost ones. */
     private static final RpcMethod<Query, Boolean> COMPARE_FEEDS = new RpcMethod<>(
             "gateway.compareFeeds", TrafficClass.CONTROL, Codec.ofJson(Query.class), RpcMethod.ACKNOWLEDGEMENT);
 
-    /** Returns whether the called gateway fails to call the sender. Earlier releases do not serve it. */
+    /** Returns whether the called gateway fails to call the sender. */
     private static final RpcMethod<NodeId, Boolean> CHECK_INBOUND = new RpcMethod<>(
             "gateway.checkInbound", TrafficClass.CONTROL, Codec.ofJson(NodeId.class), RpcMethod.ACKNOWLEDGEMENT);
 
@@ -104,8 +103,7 @@ final class PeerFeedCheck {
                 .filter(streamId -> !liveness.getOrDefault(streamId, false) && hasUnreachableMember(metadata, streamId))
                 .toList();
         return feedComparison.pollPeers(
-                !lostStreams.isEmpty() && metadata.isEnabled(FeatureLevel.LEVEL_4),
-                () -> new Query(listStreams(liveness, true), lostStreams));
+                !lostStreams.isEmpty(), () -> new Query(listStreams(liveness, true), lostStreams));
     }
 
     /**

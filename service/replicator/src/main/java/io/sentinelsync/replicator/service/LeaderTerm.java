@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
@@ -221,7 +220,7 @@ final class LeaderTerm implements AutoCloseable {
                 .map(RuleSetRecord::checkpointLowerBound)
                 .orElse(0L);
         diskBytes = log.getLogBytes() + member.getIndexBytes();
-        boolean shouldSeal = isSealRequested && prepareSeal(metadata);
+        boolean shouldSeal = isSealRequested && prepareSeal();
         boolean isPaused = !isSealRequested && PausedStreams.isPaused(metadata, stream.id());
         StorageLag storageLag = member.measureStorageLag();
         boolean areScansPaused = storageLag.pausesScans()
@@ -297,7 +296,7 @@ final class LeaderTerm implements AutoCloseable {
      * Returns whether the log may be sealed now. A sealed head bounds what clients have seen, so it must not be from before
      * a lost suffix. A stream that cannot publish never rules that out, and so raises the rule set's lower bound over the suffix.
      */
-    private boolean prepareSeal(MetadataView metadata) {
+    private boolean prepareSeal() {
         if (!log.isRecoveryUnverified() || member.getState().head().checkpointId() == 0) {
             return true;
         }
@@ -307,17 +306,16 @@ final class LeaderTerm implements AutoCloseable {
         if (lowerBoundUpdate.join()) {
             return true;
         }
-        if (metadata.isEnabled(FeatureLevel.LEVEL_3)) {
-            lowerBoundUpdate = CheckpointBounds.raiseLowerBound(cluster.metadata(), stream)
-                    .thenApply(metadataView -> true)
-                    .exceptionally(cause -> {
-                        LOG.warn(
-                                "Retrying the seal of streamId={}: {}",
-                                stream.id(),
-                                ServiceException.from(cause).getMessage());
-                        return false;
-                    });
-        }
+
+        lowerBoundUpdate = CheckpointBounds.raiseLowerBound(cluster.metadata(), stream)
+                .thenApply(metadataView -> true)
+                .exceptionally(cause -> {
+                    LOG.warn(
+                            "Retrying the seal of streamId={}: {}",
+                            stream.id(),
+                            ServiceException.from(cause).getMessage());
+                    return false;
+                });
         return false;
     }
 

@@ -1,11 +1,8 @@
 package io.sentinelsync.replicator.service;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.sentinel.LostCounters;
@@ -14,7 +11,6 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +32,6 @@ final class RecoveryFence {
     private @Nullable CompletableFuture<Long> attempt;
 
     private @Nullable CompletableFuture<Long> clockAttempt;
-    private boolean isClockFenceDeferred;
 
     RecoveryFence(Metadata metadata, SentinelClient sentinel, ReplicatedLog log, StreamId streamId) {
         this.metadata = metadata;
@@ -53,12 +48,9 @@ final class RecoveryFence {
      *     restore of the source from that check
      */
     OptionalLong findLowerBoundId(boolean hasObservedBarrier) {
-        if (startedUnverified && hasObservedBarrier && !needsClockFence() && !isClockFenceDeferred) {
-            isClockFenceDeferred = true;
-            deferClockFence(metadata, sentinel);
-        }
+
         OptionalLong fenceId = findFenceId();
-        if (!needsClockFence() || fenceId.isEmpty()) {
+        if (!startedUnverified || fenceId.isEmpty()) {
             return fenceId;
         }
         if (clockAttempt == null ? hasObservedBarrier : clockAttempt.isCompletedExceptionally()) {
@@ -77,31 +69,12 @@ final class RecoveryFence {
      */
     boolean allowsProofByDisks(long checkpointId, boolean hasObservedBarrier, boolean isSuspended) {
         boolean hasSourceEvidence = hasObservedBarrier
-                && (!needsClockFence() || getResult(clockAttempt).isPresent());
+                && (!startedUnverified || getResult(clockAttempt).isPresent());
         return !LostCounters.mayExceed(metadata.getView(), checkpointId) && (isSuspended || hasSourceEvidence);
     }
 
-    /** Outlives the leader's term, because the node whose return raises the level can also take over the stream. */
-    private static void deferClockFence(Metadata metadata, SentinelClient sentinel) {
-        var fenced = new CompletableFuture<Long>();
-        var attempt = new AtomicReference<CompletableFuture<?>>(completedFuture(0L));
-        Metadata.Subscription subscription = metadata.subscribe(metadataView -> {
-            if (metadataView.isEnabled(FeatureLevel.LEVEL_5)
-                    && requireNonNull(attempt.get()).isDone()
-                    && !fenced.isDone()) {
-                attempt.set(sentinel.fenceAtClock().thenAccept(fenced::complete));
-            }
-        });
-        Futures.ignoreResult(fenced.thenRun(subscription::close));
-    }
-
-    /** Restored metadata can reach the level only after this leader has started. */
-    private boolean needsClockFence() {
-        return startedUnverified && metadata.getView().isEnabled(FeatureLevel.LEVEL_5);
-    }
-
     private OptionalLong findFenceId() {
-        if (!log.isRecoveryUnverified() || !metadata.getView().isEnabled(FeatureLevel.LEVEL_3)) {
+        if (!log.isRecoveryUnverified()) {
             return OptionalLong.of(0);
         }
         if (attempt == null || attempt.isCompletedExceptionally()) {

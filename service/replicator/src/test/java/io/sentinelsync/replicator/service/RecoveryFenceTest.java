@@ -12,7 +12,6 @@ import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.SentinelClient;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All members have restarted, and their disks agree with each other. */
 class RecoveryFenceTest {
@@ -20,16 +19,13 @@ class RecoveryFenceTest {
     private static final long HEAD_ID = CheckpointIds.fromCounter(50);
 
     private final FakeMetadata metadata = new FakeMetadata();
-    private int clockFenceCount;
+
     private final RecoveryFence fence = createFence(metadata);
 
     private RecoveryFence createFence(FakeMetadata metadata) {
         return new RecoveryFence(
                 metadata,
-                Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> {
-                    clockFenceCount++;
-                    return completedFuture(CLOCK_ID);
-                }),
+                Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> completedFuture(CLOCK_ID)),
                 Reflection.newProxy(
                         ReplicatedLog.class,
                         (proxy, method, arguments) ->
@@ -38,37 +34,11 @@ class RecoveryFenceTest {
     }
 
     @Test
-    void movesAboveClockOnceRestoredMetadataReachesLevelFive() {
-        var restored = new FakeMetadata(FeatureLevel.LEVEL_4);
-        RecoveryFence restoredFence = createFence(restored);
-        restoredFence.findLowerBoundId(true);
-
-        restored.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_5));
-
-        assertThat(restoredFence.findLowerBoundId(true)).hasValue(CLOCK_ID);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A node that has not returned can run a release without clock fences",
-            withExceptions = AssertionError.class)
     void publishesOnlyAboveClockAtLevelFour() {
         assertThat(createFence(new FakeMetadata(FeatureLevel.LEVEL_4))
                         .findLowerBoundId(true)
                         .orElse(CLOCK_ID))
                 .isEqualTo(CLOCK_ID);
-    }
-
-    @Test
-    void movesCounterAtLevelFiveAfterLeadershipHasEnded() {
-        var restored = new FakeMetadata(FeatureLevel.LEVEL_4);
-        createFence(restored).findLowerBoundId(true);
-        assertThat(clockFenceCount).isZero();
-
-        restored.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_5));
-        restored.update((metadataView, changes) -> {});
-
-        assertThat(clockFenceCount).isOne();
     }
 
     @Test

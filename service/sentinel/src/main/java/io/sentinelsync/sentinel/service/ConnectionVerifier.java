@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Proves, after each connection to the source, that this node reaches the same database as its peers: it writes a marker,
  * and they search for it. A recorded address is no such proof, because a stale DNS entry or proxy can lead to a copy that
- * has a valid sentinel. Needs feature level 5. Thread-safe.
+ * has a valid sentinel. Thread-safe.
  */
 final class ConnectionVerifier {
     record Marker(String id, long nonce) {}
@@ -80,7 +79,7 @@ final class ConnectionVerifier {
     }
 
     boolean needsVerification() {
-        return !isVerified() && cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_5);
+        return !isVerified();
     }
 
     /** Returns whether an attempt to verify the current connection has ended without a decision. */

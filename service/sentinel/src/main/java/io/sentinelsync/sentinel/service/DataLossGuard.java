@@ -8,7 +8,6 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
@@ -117,9 +116,7 @@ final class DataLossGuard {
         var resultingEpoch = new AtomicLong();
         metadata.update((metadataView, changes) -> {
                     resultingEpoch.set(epoch);
-                    // A leader of a release before level 4 would lift its fence and leave the baseline behind.
-                    if (SentinelEpoch.readFrom(metadataView).epoch() == epoch
-                            && metadataView.isEnabled(FeatureLevel.LEVEL_4)) {
+                    if (SentinelEpoch.readFrom(metadataView).epoch() == epoch) {
                         resultingEpoch.set(storeBaseline(counts, currentCollections, metadataView, changes));
                     }
                 })

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -213,9 +212,7 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     private boolean isWriteVisibleToPeers() {
-        if (!metadata.getView().isEnabled(FeatureLevel.LEVEL_4)) {
-            return true;
-        }
+
         store.writeMarker(SourceViews.ADDRESS_MARKER_ID, markerNonce);
         return views.isMarkerVisible(markerNonce);
     }

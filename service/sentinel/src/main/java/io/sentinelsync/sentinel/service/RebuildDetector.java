@@ -1,6 +1,5 @@
 package io.sentinelsync.sentinel.service;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
@@ -43,7 +42,7 @@ final class RebuildDetector {
         MetadataView metadataView = metadata.getView();
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadataView);
         long generation = store.getConnectionGeneration();
-        if (!metadataView.isEnabled(FeatureLevel.LEVEL_5) || !epoch.installed() || !isUsable(generation)) {
+        if (!epoch.installed() || !isUsable(generation)) {
             return;
         }
         if (observed == null || observed.epoch() != epoch.epoch() || observedGeneration != generation) {

@@ -9,7 +9,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -177,10 +176,9 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     @Override
     public CompletableFuture<?> fenceStream(StreamId streamId) {
         return cluster.metadata().update((metadataView, changes) -> {
-            if (metadataView.isEnabled(FeatureLevel.LEVEL_3)
-                    && SentinelEpoch.readFrom(metadataView)
-                            .findMaxCheckpointId(streamId)
-                            .isEmpty()) {
+            if (SentinelEpoch.readFrom(metadataView)
+                    .findMaxCheckpointId(streamId)
+                    .isEmpty()) {
                 SentinelEpoch.fenceStreams(List.of(streamId), metadataView, changes);
             }
         });
@@ -368,7 +366,6 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         MetadataView metadata = cluster.metadata().getView();
         // The first write of an epoch takes several steps, in which a second writer would only compete.
         return settings.getMaxStandbyBumps() > 0
-                && metadata.isEnabled(FeatureLevel.LEVEL_2)
                 && SentinelEpoch.readFrom(metadata).installed();
     }
 

@@ -2,7 +2,6 @@ package io.sentinelsync.sentinel.service;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
@@ -157,8 +156,7 @@ final class SentinelUpdater {
         long clockCounter = clock.getLowerCounter();
         return metadata.update((metadataView, changes) -> {
                     SentinelEpoch latest = SentinelEpoch.readFrom(metadataView);
-                    if (metadataView.isEnabled(FeatureLevel.LEVEL_5)
-                            && event.epoch() == latest.epoch()
+                    if (event.epoch() == latest.epoch()
                             && event.offset() > 0
                             && event.getCheckpointCounter() > latest.ceiling()
                             && event.getCheckpointCounter() <= clockCounter) {
@@ -197,7 +195,7 @@ final class SentinelUpdater {
             reachedCounter = epoch.firstCounter();
         }
         long targetCounter = epoch.computeCounterAboveFences();
-        if (reachedCounter >= targetCounter || !metadata.getView().isEnabled(FeatureLevel.LEVEL_3)) {
+        if (reachedCounter >= targetCounter) {
             return OptionalLong.empty();
         }
         if (targetCounter > epoch.ceiling() && ceilingUpdate.isDone() && isSkipDue(targetCounter)) {

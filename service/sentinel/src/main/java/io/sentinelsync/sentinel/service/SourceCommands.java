@@ -4,11 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
-import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -68,16 +66,10 @@ public final class SourceCommands {
         if (!silentNodes.isEmpty()) {
             throw new ServiceException(SentinelError.SOURCE_MISMATCH, """
                     nodes=%s are running but have not reported their source. Nothing was changed. Remedy: repeat the \
-                    command. If those nodes run a release before 0.3.0, upgrade them first.\
+                    command.\
                     """.formatted(silentNodes));
         }
-        if (!latest.isEnabled(FeatureLevel.LEVEL_3)
-                && addresses.size() < latest.list(NodeRecord.TABLE).size()) {
-            throw new ServiceException(SentinelError.SOURCE_MISMATCH, """
-                    Only nodes=%s have reported their source. The others may have a release before 0.3.0, which would \
-                    ignore the move. Nothing was changed. Remedy: upgrade and start, or remove, the other nodes.\
-                    """.formatted(addresses.keySet()));
-        }
+
         MetadataView moved = metadata.update((metadataView, changes) -> {
                     startEpoch(metadataView, changes);
                     SourceRecord record = SourceRecord.createFor(configured.getKey(), configured.getValue());

@@ -9,7 +9,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Ticker;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
@@ -39,7 +38,7 @@ class DataLossGuardTest {
 
     @Test
     void holdsStreamThatLosesOneCollectionAfterRepair() {
-        DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
+        DataLossGuard guard = prepareRepair();
         existingCollections = List.of("orders");
 
         assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("collections=[notes]");
@@ -47,7 +46,7 @@ class DataLossGuardTest {
 
     @Test
     void ignoresCollectionThatIsDroppedAfterPublication() {
-        DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
+        DataLossGuard guard = prepareRepair();
         guard.checkStream(STREAM_ID);
         guard.updateBaseline(STREAM_ID, writeBump().getCheckpointId());
         existingCollections = List.of("orders");
@@ -57,24 +56,15 @@ class DataLossGuardTest {
 
     @Test
     void holdsStreamWhoseDocumentsDisappearAfterRepair() {
-        DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
+        DataLossGuard guard = prepareRepair();
         sourceCount = 0;
 
         assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("have disappeared");
     }
 
-    /** A leader of level 3 lifts the fence without the check, so the counts would apply to an unrelated later fence. */
-    @Test
-    void storesNoCountsWhileLeaderCanRunEarlierRelease() {
-        DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_3);
-        sourceCount = 0;
-
-        assertThatCode(() -> guard.checkStream(STREAM_ID)).doesNotThrowAnyException();
-    }
-
     @Test
     void holdsStreamThatLosesCollectionBetweenCheckAndPublication() {
-        DataLossGuard guard = prepareRepair(FeatureLevel.LEVEL_4);
+        DataLossGuard guard = prepareRepair();
         guard.checkStream(STREAM_ID);
         guard.updateBaseline(STREAM_ID, CheckpointIds.fromCounter(2));
         existingCollections = List.of("orders");
@@ -84,7 +74,7 @@ class DataLossGuardTest {
 
     @Test
     void holdsRepairOfRestoredSentinelWhileDocumentsAreMissing() {
-        startNode(FeatureLevel.LATEST);
+        startNode();
         Bytes backup = database.getSentinel();
         writeBump();
         database.restoreSentinel(backup);
@@ -96,7 +86,7 @@ class DataLossGuardTest {
 
     @Test
     void keepsConfirmationUntilEpochIsInstalled() {
-        startNode(FeatureLevel.LATEST);
+        startNode();
         database.restoreSentinel(new SentinelDocument(9, 1L << 40, 0, List.of(), List.of()).toBytes());
         sourceCount = 0;
         metadata.update((metadataView, changes) -> {
@@ -112,7 +102,7 @@ class DataLossGuardTest {
 
     @Test
     void continuesAboveSentinelOfEpochThatMetadataHasLost() {
-        startNode(FeatureLevel.LATEST);
+        startNode();
         database.restoreSentinel(new SentinelDocument(2, 1L << 40, 0, List.of(), List.of()).toBytes());
 
         assertThat(writeBump().counter()).isGreaterThan(1L << 40);
@@ -120,7 +110,7 @@ class DataLossGuardTest {
 
     @Test
     void delaysPublicationWhileRestoreAddsDocuments() {
-        DataLossGuard guard = prepareRepair(FeatureLevel.LATEST);
+        DataLossGuard guard = prepareRepair();
         for (long count : List.of(60L, 70L, 80L)) {
             sourceCount = count;
             assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("restore may be in progress");
@@ -134,7 +124,7 @@ class DataLossGuardTest {
     @Test
     void checksStreamThatHadNoLeaderDuringRepair() {
         hasLeader = false;
-        DataLossGuard guard = prepareRepair(FeatureLevel.LATEST);
+        DataLossGuard guard = prepareRepair();
         assertThat(guard.isBaselinePending(STREAM_ID)).isTrue();
         assertThat(guard.isBaselinePending(OTHER_STREAM_ID)).isFalse();
         assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("baseline");
@@ -145,8 +135,8 @@ class DataLossGuardTest {
         assertThat(guard.findHold()).isPresent();
     }
 
-    private DataLossGuard prepareRepair(FeatureLevel level) {
-        DataLossGuard guard = startNode(level);
+    private DataLossGuard prepareRepair() {
+        DataLossGuard guard = startNode();
         database.restoreSentinel(null);
         writeBump();
         return guard;
@@ -157,9 +147,9 @@ class DataLossGuardTest {
         return database.getLastEvent();
     }
 
-    private DataLossGuard startNode(FeatureLevel level) {
+    private DataLossGuard startNode() {
         var address = new SourceAddress(List.of("source"), "app");
-        metadata = new FakeMetadata(level);
+        metadata = new FakeMetadata();
         metadata.update((metadataView, changes) ->
                 changes.put(SourceRecord.KEY, SourceRecord.createFor(new NodeId("a"), address)));
         EventLog eventLog = (code, streamId, message) -> {};

@@ -9,7 +9,6 @@ import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
@@ -39,6 +38,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,9 +53,17 @@ class SentinelServiceTest {
     private final FakeMetadata metadata = new FakeMetadata();
     private final CompletableFuture<Boolean> faultEnd = new CompletableFuture<>();
     private volatile boolean usesLiveness;
-    private final List<Node> nodes = Stream.of("a", "b", "c").map(Node::new).toList();
-    private final Node preferredWriter = nodes.get(0);
-    private final Node requester = nodes.get(2);
+    private SentinelSettings settings = SentinelSettings.createDefault();
+    private List<Node> nodes;
+    private Node preferredWriter;
+    private Node requester;
+
+    @BeforeEach
+    void startNodes() {
+        nodes = Stream.of("a", "b", "c").map(Node::new).toList();
+        preferredWriter = nodes.get(0);
+        requester = nodes.get(2);
+    }
 
     @AfterEach
     void closeNodes() {
@@ -79,8 +87,12 @@ class SentinelServiceTest {
     @ParameterizedTest
     @ValueSource(strings = {"stopped", "paused", "sourceUnreachable", "writesRejected"})
     void resendsStampToAnotherNodeWhenWriterFails(String fault) {
-        // Level 1 has no standby, so only the change of the writer can deliver the stamps.
-        metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_1));
+        // This rate limit leaves no bumps for a standby, so only the change of the writer can deliver the stamps.
+        settings = new SentinelSettings(
+                14, settings.maxStampsPerBump(), settings.heartbeatInterval(), settings.heartbeatTimeout());
+        assertThat(settings.getMaxStandbyBumps()).isZero();
+        nodes.forEach(Node::stopNode);
+        startNodes();
         injectFault(fault);
 
         confirmRequest(2);
@@ -510,7 +522,7 @@ class SentinelServiceTest {
                     store,
                     address,
                     (streamId, maxCount) -> maxCount,
-                    SentinelSettings.createDefault());
+                    settings);
         }
 
         void stopNode() {

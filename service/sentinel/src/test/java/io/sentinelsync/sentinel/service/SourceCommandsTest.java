@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.NodeId;
@@ -40,13 +39,6 @@ class SourceCommandsTest {
     void refusesMoveWhileRunningNodeDoesNotAnswer() {
         assertThatThrownBy(() -> moveSource(INITIAL, true)).hasMessageContaining("nodes=[b] are running");
         assertThat(SourceRecord.readFrom(metadata.getView())).isEqualTo(INITIAL);
-    }
-
-    @Test
-    void refusesMoveWhileStoppedNodeMayIgnoreIt() {
-        metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_2));
-
-        assertThatThrownBy(() -> moveSource(INITIAL, false)).hasMessageContaining("would ignore the move");
     }
 
     @Test
