@@ -10,6 +10,7 @@ public enum ConfirmationStage {
     SOURCE_WRITE,
     DELIVERY,
     EVALUATION,
+    CHECK,
     RAFT,
     FEED,
     SOCKET;

@@ -26,6 +26,7 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceException;
+import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -212,6 +213,9 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     public boolean hasFeatureLevel2() {
         return simulation.sharesScans;
     }
+
+    @Override
+    public void recordAnswer(ObservedRequest request) {}
 
     @Override
     public void appendEntry(Bytes entry, boolean answersRequests) {

@@ -86,6 +86,7 @@ abstract class StreamConnection implements SessionOutput {
 
     private @Nullable PeerBufferEstimator peerBuffer;
 
+    private long writtenCheckpointId;
     private int pendingWriteCount;
     private int pendingLargeBytes;
     private boolean isStarted;
@@ -318,8 +319,14 @@ abstract class StreamConnection implements SessionOutput {
             releaseBytes(estimatedSize, largeSize);
             channel.pipeline().fireExceptionCaught(e);
         }
-        if (batch.isConfirmation) {
-            context.metrics().recordSocketStage(userId, batch.queuedAtNanos);
+        long previousCheckpointId = writtenCheckpointId;
+        for (SyncLine line : batch.lines) {
+            if (line instanceof SyncLine.Complete complete) {
+                writtenCheckpointId = complete.checkpointId();
+            }
+        }
+        if (batch.isConfirmation && writtenCheckpointId != previousCheckpointId) {
+            context.metrics().recordSocketStage(userId, previousCheckpointId, batch.queuedAtNanos);
         }
     }
 

@@ -54,8 +54,8 @@ public final class TransportMetrics {
         confirmationTimer.record(System.nanoTime() - arrivedAtNanos, NANOSECONDS);
     }
 
-    void recordSocketStage(String userId, long queuedAtNanos) {
-        trace.recordEvent(TracePoint.SENT, ObservedRequest.computeUserKey(userId), 0);
+    void recordSocketStage(String userId, long previousCheckpointId, long queuedAtNanos) {
+        trace.recordEvent(TracePoint.SENT, ObservedRequest.computeUserKey(userId), previousCheckpointId);
         socketStageTimer.record(System.nanoTime() - queuedAtNanos, NANOSECONDS);
     }
 

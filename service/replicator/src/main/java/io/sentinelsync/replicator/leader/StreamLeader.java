@@ -2,11 +2,7 @@ package io.sentinelsync.replicator.leader;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.collect.EvictingQueue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
-import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
@@ -15,8 +11,6 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.core.trace.TraceLog;
-import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.raft.RaftError;
@@ -32,15 +26,11 @@ import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
-import io.sentinelsync.sentinel.CheckpointIds;
-import io.sentinelsync.sentinel.SentinelDocument;
-import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.ObservedRequest;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +56,6 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     private final ReplicatorContext context;
     private final StreamId streamId;
-    private final String ruleSet;
     private final StreamSource source;
     private final CursorRouter router;
     private final ScanClient scans;
@@ -74,21 +63,14 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     private final StreamStateMachine stateMachine;
     private final ScheduledExecutorService executor;
     private final StreamProtocol protocol;
-    private final Timer evaluationTimer;
-    private final Timer raftTimer;
-    private final TraceLog trace;
 
-    /** The requests that were fetched since the last entry that answered any, for the trace only. */
     @GuardedBy("this")
-    private final Queue<ObservedRequest> fetchedRequests = EvictingQueue.create(1024);
+    private final ConfirmationTracer tracer;
 
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
     @GuardedBy("this")
     private @Nullable ChangeFetcher fetcher;
-
-    @GuardedBy("this")
-    private long lastFetchNanos;
 
     @GuardedBy("this")
     private long timerCount;
@@ -116,11 +98,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         router = source.createRouter();
         scans = new ScanClient(source.getStreamRules().id(), context.scans());
         streamId = stream.id();
-        ruleSet = stream.ruleSet();
-        MeterRegistry registry = context.meters();
-        evaluationTimer = ConfirmationStage.EVALUATION.registerTimer(registry);
-        trace = context.trace();
-        raftTimer = ConfirmationStage.RAFT.registerTimer(registry);
+        tracer = new ConfirmationTracer(context, stream);
         var random = new SplittableRandom(new SecureRandom().nextLong());
         protocol = new StreamProtocol(
                 streamId,
@@ -251,16 +229,14 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
+    public synchronized void recordAnswer(ObservedRequest request) {
+        tracer.recordAnswer(request);
+    }
+
+    @Override
     public synchronized void appendEntry(Bytes entry, boolean answersRequests) {
-        long appendedAtNanos = System.nanoTime();
         CompletableFuture<Bytes> result = log.append(entry);
-        if (answersRequests) {
-            fetchedRequests.forEach(request ->
-                    trace.recordEvent(TracePoint.APPENDED, request.nonce(), request.checkpointId(), appendedAtNanos));
-            fetchedRequests.clear();
-            evaluationTimer.record(appendedAtNanos - lastFetchNanos, NANOSECONDS);
-            Futures.onSuccess(result, unused -> raftTimer.record(System.nanoTime() - appendedAtNanos, NANOSECONDS));
-        }
+        tracer.recordAppend(result, answersRequests);
         reportOutcome(result, this::handleAppendResult, (failure, nowNanos) -> stopLeader(failure));
     }
 
@@ -306,37 +282,13 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     synchronized void deliverEvents(
             long cursorId, List<StreamEvent> events, IndexOverlay.Prefetch prefetch, long fetchedAtNanos) {
-        lastFetchNanos = fetchedAtNanos;
-        for (StreamEvent event : events) {
-            if (event instanceof StreamEvent.Sentinel sentinel && sentinel.content() instanceof SentinelDocument bump) {
-                recordDeliveries(bump, fetchedAtNanos);
-            }
-        }
+        tracer.recordEvents(events, fetchedAtNanos);
         callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, prefetch, nowNanos));
     }
 
     synchronized void awaitAppendCapacity(ChangeFetcher caller) throws InterruptedException {
         while (!caller.isStopped() && !protocol.hasAppendCapacity()) {
             wait();
-        }
-    }
-
-    @GuardedBy("this")
-    private void recordDeliveries(SentinelDocument bump, long fetchedAtNanos) {
-        for (Stamp.Barrier barrier : bump.barriers()) {
-            if (barrier.streamId().equals(streamId)) {
-                context.sentinel().recordDelivery(barrier, fetchedAtNanos);
-            }
-        }
-        for (Stamp.CheckpointRequest request : bump.requests()) {
-            if (request.ruleSet().equals(ruleSet)) {
-                context.sentinel().recordDelivery(request, fetchedAtNanos);
-                // The stream has yet to validate the counter.
-                long checkpointId =
-                        CheckpointIds.fromCounter(Math.min(bump.getCheckpointCounter(), CheckpointIds.MAX_COUNTER));
-                fetchedRequests.add(new ObservedRequest(request.userKey(), request.nonce(), checkpointId));
-                trace.recordEvent(TracePoint.FETCHED, request.nonce(), checkpointId, fetchedAtNanos);
-            }
         }
     }
 

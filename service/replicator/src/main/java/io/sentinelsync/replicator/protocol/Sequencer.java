@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns documents and sentinel events, in source order, into operations, checkpoints and the next log entry. */
@@ -37,6 +38,7 @@ final class Sequencer {
 
     private final String ruleSet;
     private final IndexOverlay index;
+    private final Consumer<ObservedRequest> answerListener;
     private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
 
     /** The requests that a checkpoint covers, in ascending order, until {@link #answerRequests}. */
@@ -60,9 +62,10 @@ final class Sequencer {
     private long scanStartCount;
     private long documentCountChange;
 
-    Sequencer(String ruleSet, StreamProgress logged, IndexOverlay index) {
+    Sequencer(String ruleSet, StreamProgress logged, IndexOverlay index, Consumer<ObservedRequest> answerListener) {
         this.ruleSet = ruleSet;
         this.index = index;
+        this.answerListener = answerListener;
         state = logged.state();
         rules = logged.rules();
         lastOpId = logged.lastOpId();
@@ -167,6 +170,7 @@ final class Sequencer {
     void answerRequests(long checkpointCounter) {
         long lastId = CheckpointIds.fromCounter(checkpointCounter);
         while (!coveredRequests.isEmpty() && coveredRequests.element().checkpointId() <= lastId) {
+            answerListener.accept(coveredRequests.element());
             answeredRequests.add(coveredRequests.remove());
             pendingBytes += 24;
         }

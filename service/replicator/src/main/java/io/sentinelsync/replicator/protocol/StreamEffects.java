@@ -7,6 +7,7 @@ import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.stream.ObservedRequest;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,9 @@ public interface StreamEffects {
 
     /** Returns whether every member accepts a position whose digest counts a rejected document as deleted. */
     boolean hasFeatureLevel5();
+
+    /** Reports, for measurements only, that the next entry will answer {@code request}. */
+    void recordAnswer(ObservedRequest request);
 
     /** Appends entries in call order. After a failure or a rejection, the caller discards the protocol instance. */
     void appendEntry(Bytes entry, boolean answersRequests);

@@ -87,7 +87,7 @@ public final class StreamProtocol {
         this.limits = limits;
         long stallTimeoutNanos = settings.stallTimeout().toNanos();
         index = new IndexOverlay(appliedIndex);
-        sequencer = new Sequencer(ruleSet, applied.progress(), index);
+        sequencer = new Sequencer(ruleSet, applied.progress(), index, effects::recordAnswer);
         log = new LogWriter(applied, sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), effects::hasFeatureLevel5, nowNanos);
         cursor = new CursorSupervisor(

@@ -38,7 +38,8 @@ class SequencerTest {
         }
     };
 
-    private final Sequencer sequencer = new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX));
+    private final Sequencer sequencer =
+            new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX), request -> {});
 
     @BeforeEach
     void publishFirstCheckpoint() {
@@ -165,7 +166,8 @@ class SequencerTest {
     }
 
     private static int computeBucketChecksum(String... contents) {
-        var newSequencer = new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX));
+        var newSequencer =
+                new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX), request -> {});
         List.of(contents).forEach(content -> newSequencer.applyChange(createDocument(content, "bucket")));
         return newSequencer.finishEntry(0, null).operations().stream()
                 .mapToInt(Operation::checksum)

@@ -29,6 +29,10 @@ final class StallIndex {
      * whole process comes first, because waiting for a core or the disk may have delayed only other threads.
      */
     Cause findCause(Span span, double excessMillis) {
+        if (span.stage() == TraceStage.CLIENT) {
+            // The time can have passed before or after the trace, so no interval of a node can be compared with it.
+            return new Cause("other", span.endNode());
+        }
         boolean waitsForSource = span.stage().waitsForSource();
         List<TracePoint> candidates = new ArrayList<>(List.of(TracePoint.COLLECTOR, TracePoint.HOST));
         if (span.stage() == TraceStage.RAFT) {

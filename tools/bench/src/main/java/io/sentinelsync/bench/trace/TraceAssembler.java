@@ -55,29 +55,35 @@ final class TraceAssembler {
         }
         TraceEvent received = findFirst(findEvents(TracePoint.STAMP_RECEIVED, nonce, started.node()));
         TraceEvent fetched = findLast(findEvents(TracePoint.FETCHED, nonce, committed.node()), checkpointId);
-        TraceEvent appended = findLast(findEvents(TracePoint.APPENDED, nonce, committed.node()), checkpointId);
-        if (received == null || fetched == null || appended == null) {
+        TraceEvent evaluated = findLast(findEvents(TracePoint.EVALUATED, nonce, committed.node()), checkpointId);
+        TraceEvent answered = findLast(findEvents(TracePoint.ANSWERED, nonce, committed.node()), checkpointId);
+        if (received == null || fetched == null || evaluated == null || answered == null) {
             return Optional.empty();
         }
         // A stream that has its own cursor reads the bump itself.
         TraceEvent read = findFirstOr(
                 findEvents(TracePoint.BUMP_READ, checkpointId).filter(event -> BY_TIME.compare(event, fetched) < 0),
                 fetched);
-        // The client's sync stream can be on another node than its request.
+        TraceEvent roundEnded = findFirstOr(findEvents(TracePoint.ROUND_ENDED, checkpointId, started.node()), started);
+        // The client's sync stream can be on another node than its request. If the checkpoint was sent before the
+        // answer arrived, the user's next event belongs to a later request.
         TraceEvent sent = findFirstOr(
                 findEvents(TracePoint.SENT, request.value(), request.node())
-                        .filter(event -> event.timeMicros() >= notified.timeMicros()
+                        .filter(event -> event.value() < checkpointId
+                                && event.timeMicros() >= notified.timeMicros()
                                 && event.timeMicros() - notified.timeMicros() < MAX_SOCKET_MICROS),
                 notified);
         var builder = new SpanBuilder(request, sent.timeMicros());
         builder.addSpan(TraceStage.SUBMIT, received.node(), received.timeMicros());
         builder.addSpan(TraceStage.BUMP_WAIT, started.node(), started.value());
         builder.addSpan(TraceStage.PACING, started.node(), started.timeMicros());
+        builder.addSpan(TraceStage.ROUND, started.node(), roundEnded.timeMicros());
         // The change event can overtake the acknowledgement.
         builder.addSpan(TraceStage.SOURCE_WRITE, written.node(), Math.min(written.timeMicros(), read.timeMicros()));
         builder.addSpan(TraceStage.DELIVERY, read.node(), read.timeMicros());
         builder.addSpan(TraceStage.SPOOL, fetched.node(), fetched.timeMicros());
-        builder.addSpan(TraceStage.EVALUATION, appended.node(), appended.timeMicros());
+        builder.addSpan(TraceStage.EVALUATION, evaluated.node(), evaluated.timeMicros());
+        builder.addSpan(TraceStage.CHECK, answered.node(), answered.timeMicros());
         builder.addSpan(TraceStage.RAFT, committed.node(), committed.timeMicros());
         builder.addSpan(TraceStage.FEED, notified.node(), notified.timeMicros());
         builder.addSpan(TraceStage.SOCKET, sent.node(), sent.timeMicros());

@@ -1,18 +1,12 @@
 package io.sentinelsync.bench.trace;
 
 import com.google.common.base.Enums;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sentinelsync.bench.fleet.Fleet;
-import io.sentinelsync.bench.measure.ClientConfirmation;
 import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.measure.SeriesNames;
 import io.sentinelsync.core.trace.TraceBatch;
 import io.sentinelsync.core.trace.TracePoint;
-import io.sentinelsync.stream.ObservedRequest;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +16,6 @@ import java.util.function.Consumer;
 public final class TraceCollector {
     /** About ten minutes of the peak. Later confirmations of a longer run are not traced. */
     private static final int MAX_EVENT_COUNT = 5_000_000;
-
-    /** The clocks of two processes on one machine differ by less. */
-    private static final long MAX_CLOCK_ERROR_MICROS = 2000;
 
     private record TracedProcess(String node, ClockMap clock, List<TraceBatch> batches) {}
 
@@ -69,9 +60,10 @@ public final class TraceCollector {
                             span.getMillis(),
                             1));
         }
-        recordClientShares(traces, measurements);
+        var clients = new ClientMatcher(traces, measurements.takeConfirmations());
+        clients.recordShares(measurements);
         return TailAttribution.attributeTail(
-                traces.stream()
+                clients.appendClientSpans().stream()
                         .filter(trace -> {
                             int second = measurements.getSecond(trace.getStartMicros());
                             return second >= 0 && second < durationSeconds;
@@ -96,29 +88,6 @@ public final class TraceCollector {
                 }
                 consumer.accept(new TraceEvent(process.node(), point, fields[offset + 1], value, timeMicros));
             }
-        }
-    }
-
-    /** Matches the confirmations of this machine's clients, whose clock is the benchmark's, by user and time. */
-    private static void recordClientShares(List<ConfirmationTrace> traces, Measurements measurements) {
-        ListMultimap<Long, ConfirmationTrace> tracesByUser = Multimaps.index(traces, ConfirmationTrace::userKey);
-        for (ClientConfirmation client : measurements.takeConfirmations()) {
-            tracesByUser.get(ObservedRequest.computeUserKey(Fleet.getUserId(client.tablet()))).stream()
-                    .filter(trace -> trace.getStartMicros() >= client.startMicros() - MAX_CLOCK_ERROR_MICROS
-                            && trace.getStartMicros() <= client.startMicros() + client.millis() * 1000)
-                    .min(Comparator.comparingLong(ConfirmationTrace::getStartMicros))
-                    .ifPresent(trace -> {
-                        measurements.recordValue(
-                                SeriesNames.forClientShare(client.cohort()),
-                                client.startMicros(),
-                                client.millis() - trace.getMillis(),
-                                1);
-                        measurements.recordValue(
-                                SeriesNames.forOwnShare(client.cohort()),
-                                client.startMicros(),
-                                client.millis() - trace.getSourceMillis(),
-                                1);
-                    });
         }
     }
 }

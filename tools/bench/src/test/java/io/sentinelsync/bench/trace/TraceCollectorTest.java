@@ -66,7 +66,49 @@ class TraceCollectorTest {
         assertThat(evaluateTraces()).isEqualTo(TailAttribution.EMPTY);
     }
 
+    @Test
+    void attributesCatalogCheckToItsOwnStage() {
+        recordConfirmation(1, 30, 3, true);
+
+        evaluateTraces();
+
+        assertThat(getMedian("trace/round_ms")).isCloseTo(1, within(0.1));
+        assertThat(getMedian("trace/evaluation_ms")).isCloseTo(1, within(0.1));
+        assertThat(getMedian("trace/check_ms")).isCloseTo(30, within(0.5));
+        assertThat(getMedian("trace/raft_ms")).isCloseTo(3, within(0.1));
+    }
+
+    @Test
+    void ignoresNextConfirmationIfCheckpointPrecededAnswer() {
+        recordConfirmation(1, 0, 3, false);
+        recordEvent("gateway", TracePoint.SENT, ObservedRequest.computeUserKey(Fleet.getUserId(1)), 2L << 16, 1900);
+
+        evaluateTraces();
+
+        assertThat(getMedian("trace/socket_ms")).isCloseTo(0, within(0.1));
+    }
+
+    @Test
+    void attributesWaitsOutsideTracesToClientButNotRoundTripOfSlowLink() {
+        for (int index = 0; index < 99; index++) {
+            recordConfirmation(index, 3);
+            measurements.addConfirmation(new ClientConfirmation(
+                    index, index < 10 ? "mobile" : "probe", 1_000_000L * index - 1000, index < 10 ? 30_000 : 19));
+        }
+        measurements.addConfirmation(new ClientConfirmation(500, "probe", 50_000_000, 26_000));
+
+        TailAttribution tail = evaluateTraces();
+
+        assertThat(tail.thresholdMs()).isCloseTo(26_000, within(5.0));
+        assertThat(tail.shares()).containsExactly(new Share(TraceStage.CLIENT, "other", "untraced", 100));
+        assertThat(getPercentile(SeriesNames.forOwnShare("probe"), 100)).isGreaterThanOrEqualTo(26_000);
+    }
+
     private void recordConfirmation(int index, int raftMillis) {
+        recordConfirmation(index, 0, raftMillis, true);
+    }
+
+    private void recordConfirmation(int index, int checkMillis, int raftMillis, boolean isSentAfterAnswer) {
         long start = 1000L * index;
         long nonce = -1L - index;
         long checkpointId = (index + 1L) << 16;
@@ -74,13 +116,18 @@ class TraceCollectorTest {
         recordEvent("gateway", TracePoint.REQUESTED, nonce, userKey, start);
         recordEvent("writer", TracePoint.STAMP_RECEIVED, nonce, 0, start + 1);
         recordEvent("writer", TracePoint.BUMP_STARTED, checkpointId, toNanos("writer", start + 2), start + 3);
+        recordEvent("writer", TracePoint.ROUND_ENDED, checkpointId, 0, start + 4);
         recordEvent("writer", TracePoint.BUMP_WRITTEN, checkpointId, 0, start + 6);
         recordEvent("reader", TracePoint.BUMP_READ, checkpointId, 0, start + 8);
         recordEvent("leader", TracePoint.FETCHED, nonce, checkpointId, start + 10);
-        recordEvent("leader", TracePoint.APPENDED, nonce, checkpointId, start + 11);
-        recordEvent("leader", TracePoint.COMMITTED, nonce, checkpointId, start + 11 + raftMillis);
-        recordEvent("gateway", TracePoint.NOTIFIED, nonce, checkpointId, start + 13 + raftMillis);
-        recordEvent("gateway", TracePoint.SENT, userKey, 0, start + 14 + raftMillis);
+        recordEvent("leader", TracePoint.EVALUATED, nonce, checkpointId, start + 11);
+        recordEvent("leader", TracePoint.ANSWERED, nonce, checkpointId, start + 11 + checkMillis);
+        long committed = start + 11 + checkMillis + raftMillis;
+        recordEvent("leader", TracePoint.COMMITTED, nonce, checkpointId, committed);
+        recordEvent("gateway", TracePoint.NOTIFIED, nonce, checkpointId, committed + 2);
+        if (isSentAfterAnswer) {
+            recordEvent("gateway", TracePoint.SENT, userKey, 0, committed + 3);
+        }
     }
 
     private void recordEvent(String node, TracePoint point, long key, long value, long millis) {
@@ -109,6 +156,10 @@ class TraceCollectorTest {
     }
 
     private double getMedian(String series) {
-        return measurements.getSeries(series).mergeWindow(new Interval(0, 200)).getPercentile(50);
+        return getPercentile(series, 50);
+    }
+
+    private double getPercentile(String series, double percent) {
+        return measurements.getSeries(series).mergeWindow(new Interval(0, 200)).getPercentile(percent);
     }
 }
