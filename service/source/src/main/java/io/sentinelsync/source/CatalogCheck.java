@@ -3,7 +3,7 @@ package io.sentinelsync.source;
 import java.util.Set;
 
 /**
- * A listing, and the lookup of one key in each of some collections that followed it on the same server.
+ * The lookup of one key in each of some collections, and the listing that followed it on the same server.
  *
  * @param collectionsWithoutKey the collections that lacked their key
  */

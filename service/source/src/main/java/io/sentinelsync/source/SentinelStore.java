@@ -4,6 +4,7 @@ import io.sentinelsync.core.Bytes;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public interface SentinelStore {
     String DOCUMENT_ID = "sentinel";
     String EPOCH_FIELD = "epoch";
     String COUNTER_FIELD = "counter";
+    String NONCE_FIELD = "nonce";
 
     /** Holds the negated counter, so that a foreign write to the counter is visible whatever value it sets. */
     String COMPLEMENT_FIELD = "complement";
@@ -50,6 +52,29 @@ public interface SentinelStore {
     /** Bumps through any connection, so {@code fields} must have no stamp that a stream or client waits for. */
     default OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
         return bumpSentinel(epoch, minCounter, ceiling, fields, () -> true);
+    }
+
+    /**
+     * Starts the step that precedes a bump with checkpoint requests, which must all have arrived before this call. It does
+     * not block, and the result completes within a fraction of the operation timeout, never with a failure. A source
+     * that reports every change reads nothing.
+     */
+    default CompletableFuture<Round> startRound(RoundRequest request) {
+        return CompletableFuture.completedFuture(new Round(RoundResult.EMPTY, this));
+    }
+
+    /**
+     * Like {@link #bumpSentinel}, and also writes the result of {@code round}. It omits that result unless the bump goes to
+     * the server that the round has read, with no reconnection since, because another server can have had later writes.
+     */
+    default OptionalLong bumpAfterRound(
+            Round round,
+            long epoch,
+            long minCounter,
+            long ceiling,
+            BsonDocument fields,
+            BooleanSupplier acceptsConnection) {
+        return bumpSentinel(epoch, minCounter, ceiling, fields, acceptsConnection);
     }
 
     /**

@@ -45,7 +45,10 @@ public interface Source extends SentinelStore, AutoCloseable {
      */
     CollectionListing listCollections(CollectionFilter filter);
 
-    /** Like {@link #listCollections}, and then looks up each collection's key of {@code keys} on the same server. */
+    /**
+     * Reads the sentinel, then looks up each collection's key of {@code keys}, and then lists the collections and counts the shards.
+     * Each step starts after the previous one has returned, on the same server. It fails as {@link #listCollections} does.
+     */
     CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys);
 
     /** Returns the document count from the collection's statistics; 0 if it does not exist. */

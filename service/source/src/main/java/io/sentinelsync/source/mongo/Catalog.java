@@ -70,9 +70,13 @@ final class Catalog {
         return dialect;
     }
 
+    List<Entry> listAllEntries() {
+        return readEntries(new BsonDocument());
+    }
+
     /** Returns the selected collections by name. A prefix selects no views or time series. */
     List<Entry> listEntries(CollectionFilter filter) {
-        return readEntries(new BsonDocument()).stream()
+        return listAllEntries().stream()
                 .filter(entry -> filter.matchesCollection(entry.name()))
                 .filter(entry -> entry.hasChangeEvents() || filter.names().contains(entry.name()))
                 .sorted(Comparator.comparing(Entry::name))

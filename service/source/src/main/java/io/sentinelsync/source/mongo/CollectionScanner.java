@@ -129,7 +129,7 @@ final class CollectionScanner {
     }
 
     /** Matches a superset of {@code keys}: one that exceeds {@link #MAX_QUERIED_KEY_DEPTH} becomes a range that contains it. */
-    private static BsonDocument createKeyFilter(Collection<DocumentKey> keys) {
+    static BsonDocument createKeyFilter(Collection<DocumentKey> keys) {
         var ids = new BsonArray();
         Set<BsonDocument> filters = new LinkedHashSet<>();
         for (DocumentKey key : keys) {
@@ -305,7 +305,7 @@ final class CollectionScanner {
     }
 
     /** Without maxTimeMS, the source would keep executing a query after the session's read timeout. */
-    private BsonDocument createCommand(String name) {
+    BsonDocument createCommand(String name) {
         return new BsonDocument(name, new BsonString(collection))
                 .append(
                         "maxTimeMS",
@@ -328,7 +328,7 @@ final class CollectionScanner {
         return documents;
     }
 
-    private static DocumentKey parseKey(Bytes document) {
+    static DocumentKey parseKey(Bytes document) {
         return DocumentKey.fromElement(RawBson.scanDocument(document).seekElement("_id"));
     }
 
@@ -359,7 +359,7 @@ final class CollectionScanner {
     }
 
     /** Returns whether a {@link BsonValue} can hold {@code key}, which excludes invalid UTF-8 and repeated field names. */
-    private static boolean isExpressible(DocumentKey key) {
+    static boolean isExpressible(DocumentKey key) {
         return DocumentKey.fromBsonValue(key.toBsonValue()).equals(key);
     }
 

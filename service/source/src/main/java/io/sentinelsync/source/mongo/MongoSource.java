@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Maps;
 import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
@@ -22,6 +21,8 @@ import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.Round;
+import io.sentinelsync.source.RoundRequest;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -34,11 +35,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -53,16 +53,17 @@ public final class MongoSource implements Source {
 
     private final SourceClients clients;
     private final SentinelCollection sentinel;
+    private final CatalogChecker checker;
     private final Map<StreamId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
     private final PostImageEnabler postImageEnabler = new PostImageEnabler();
     private final TimeoutLevel scanTimeout;
     private final TimeoutLevel catalogTimeout;
-    private final TimeoutLevel checkTimeout;
+
     private final TimeoutLevel sentinelTimeout;
     private final ExecutorService cursorExecutor =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("source-cursor-%d"));
 
-    /** Runs the key queries of all catalog checks and rename detectors, which a confirmation waits for. Its size limits their load on the source. */
+    /** Runs key queries of rounds, catalog checks and rename detectors, which a confirmation waits for. Its size limits their load on the source. */
     private final ExecutorService keyExecutor =
             Executors.newFixedThreadPool(MAX_KEY_QUERY_COUNT, DaemonThreads.createFactory("source-key-%d"));
 
@@ -82,7 +83,7 @@ public final class MongoSource implements Source {
         sentinel = new SentinelCollection(clients);
         scanTimeout = new TimeoutLevel(settings.operationTimeout(), 1);
         catalogTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
-        checkTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
+        checker = new CatalogChecker(clients, keyExecutor, cursorExecutor);
         sentinelTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
     }
 
@@ -203,43 +204,16 @@ public final class MongoSource implements Source {
 
     @Override
     public CollectionListing listCollections(CollectionFilter filter) {
-        return runOnlyQuery(
-                catalogTimeout, session -> readListing(session, SentinelCollection.readSentinel(session), filter));
+        return runOnlyQuery(catalogTimeout, session -> readListing(session, filter));
     }
 
     @Override
     public CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys) {
-        return runOnlyQuery(checkTimeout, session -> {
-            Bytes sentinelDocument = SentinelCollection.readSentinel(session);
-            ServerAddress server = requireNonNull(session.getServer());
-            Map<String, Future<Boolean>> queries = new TreeMap<>();
-            try {
-                keys.forEach((collection, key) ->
-                        queries.put(collection, keyExecutor.submit(() -> isKeyMissing(server, collection, key))));
-                CollectionListing listing = readListing(session, sentinelDocument, filter);
-                return new CatalogCheck(
-                        listing,
-                        Set.copyOf(Maps.filterValues(queries, QueryFutures::awaitResult)
-                                .keySet()));
-            } catch (RejectedExecutionException e) {
-                throw DriverErrors.createClosedError(e);
-            } finally {
-                queries.values().forEach(query -> query.cancel(false));
-            }
-        });
+        return checker.checkCatalog(filter, keys);
     }
 
-    private boolean isKeyMissing(ServerAddress server, String collection, DocumentKey key) {
-        try (PinnedSession session = clients.openBoundSession(server, checkTimeout)) {
-            return !new CollectionScanner(session, createCatalog(session), collection, checkTimeout.getTimeout())
-                    .findMissingKeys(List.of(key))
-                    .isEmpty();
-        }
-    }
-
-    /** {@code sentinelDocument} is what {@code session} has just read. */
-    private CollectionListing readListing(
-            PinnedSession session, @Nullable Bytes sentinelDocument, CollectionFilter filter) {
+    private CollectionListing readListing(PinnedSession session, CollectionFilter filter) {
+        Bytes sentinelDocument = SentinelCollection.readSentinel(session);
         // Streams poll this, so it also notices a source that gains a shard while their cursors stay open.
         var catalog = new Catalog(session, clients.detectDialect(session));
         List<Catalog.Entry> entries = catalog.listSupportedEntries(filter);
@@ -324,7 +298,24 @@ public final class MongoSource implements Source {
     @Override
     public OptionalLong bumpSentinel(
             long epoch, long minCounter, long ceiling, BsonDocument fields, BooleanSupplier acceptsConnection) {
-        return sentinel.bumpSentinel(epoch, minCounter, ceiling, fields, acceptsConnection);
+        return sentinel.bumpSentinel(epoch, minCounter, ceiling, fields, server -> acceptsConnection.getAsBoolean());
+    }
+
+    @Override
+    public CompletableFuture<Round> startRound(RoundRequest request) {
+        ServerAddress server = sentinel.getLastServer();
+        return server == null ? Source.super.startRound(request) : checker.startRound(request, server);
+    }
+
+    @Override
+    public OptionalLong bumpAfterRound(
+            Round round,
+            long epoch,
+            long minCounter,
+            long ceiling,
+            BsonDocument fields,
+            BooleanSupplier acceptsConnection) {
+        return sentinel.bumpAfterRound(round, epoch, minCounter, ceiling, fields, acceptsConnection);
     }
 
     @Override

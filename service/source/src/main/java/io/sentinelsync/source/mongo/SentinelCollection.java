@@ -4,6 +4,7 @@ import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.Round;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -12,7 +13,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -64,8 +67,42 @@ final class SentinelCollection {
         return documents.isEmpty() ? null : documents.get(0);
     }
 
+    /** Returns the server that acknowledged the last write, to which the next one goes unless it fails. */
+    @Nullable
+    ServerAddress getLastServer() {
+        return lastServer;
+    }
+
+    OptionalLong bumpAfterRound(
+            Round round,
+            long epoch,
+            long minCounter,
+            long ceiling,
+            BsonDocument fields,
+            BooleanSupplier acceptsConnection) {
+        var isOtherConnection = new AtomicBoolean();
+        try {
+            return bumpSentinel(epoch, minCounter, ceiling, round.result().addTo(fields), server -> {
+                if (!round.connection().equals(clients.describeWriteConnection(server))) {
+                    isOtherConnection.set(true);
+                }
+                return !isOtherConnection.get() && acceptsConnection.getAsBoolean();
+            });
+        } catch (SourceException e) {
+            if (!isOtherConnection.get()) {
+                throw e;
+            }
+            return bumpSentinel(epoch, minCounter, ceiling, fields, server -> acceptsConnection.getAsBoolean());
+        }
+    }
+
+    /** The bump fails unsent unless {@code acceptsServer} is true after the selection of a server, and of a socket to it. */
     OptionalLong bumpSentinel(
-            long epoch, long minCounter, long ceiling, BsonDocument fields, BooleanSupplier acceptsConnection) {
+            long epoch,
+            long minCounter,
+            long ceiling,
+            BsonDocument fields,
+            Predicate<@Nullable ServerAddress> acceptsServer) {
         BsonDocument query = createIdQuery()
                 .append(SentinelStore.EPOCH_FIELD, new BsonInt64(epoch))
                 .append(
@@ -80,7 +117,7 @@ final class SentinelCollection {
         BsonDocument increments = new BsonDocument(SentinelStore.COUNTER_FIELD, new BsonInt64(1))
                 .append(SentinelStore.COMPLEMENT_FIELD, new BsonInt64(-1));
         BsonDocument update = new BsonDocument("$inc", increments).append("$set", fields);
-        try (PinnedSession session = clients.openWriteSession(server -> server.equals(lastServer), acceptsConnection)) {
+        try (PinnedSession session = clients.openWriteSession(server -> server.equals(lastServer), acceptsServer)) {
             BsonDocument written = modifySentinel(session, query, update);
             // A query also matches an array that contains the epoch, and $inc keeps a fraction.
             if (written.get(SentinelStore.EPOCH_FIELD) instanceof BsonNumber

@@ -49,7 +49,7 @@ final class SourceChecker {
     private void checkTopology(SourceDialect dialect) {
         if (dialect == SourceDialect.MONGODB) {
             addSuccess("topology", "The source is a MongoDB replica set.");
-        } else if (SourceDialect.countShards(session).isPresent()) {
+        } else if (clients.getShardCounter().countShards(session).isPresent()) {
             addSuccess("topology", "The source is a DocumentDB cluster with one shard.");
         } else {
             findings.add(new Finding(

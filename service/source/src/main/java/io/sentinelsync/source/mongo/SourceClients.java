@@ -15,6 +15,8 @@ import com.mongodb.connection.ClusterDescription;
 import com.mongodb.connection.ClusterSettings;
 import com.mongodb.connection.ClusterType;
 import com.mongodb.connection.ServerDescription;
+import com.mongodb.event.ConnectionPoolListener;
+import com.mongodb.event.ConnectionReadyEvent;
 import com.mongodb.spi.dns.DnsClient;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
@@ -33,7 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -57,6 +59,8 @@ final class SourceClients implements AutoCloseable {
 
     private final SourceSettings settings;
 
+    private final ShardCounter shards;
+    private final AtomicLong openedWriteSocketCount = new AtomicLong();
     private final ServerHealth health = new ServerHealth();
     private final ReconnectionDetector reconnections = new ReconnectionDetector();
     private final SocketInspector sockets = new SocketInspector(reconnections);
@@ -78,6 +82,7 @@ final class SourceClients implements AutoCloseable {
     SourceClients(SourceSettings settings, @Nullable DnsClient dnsClient) {
         ClientSettings.checkSettings(settings);
         this.settings = settings;
+        shards = new ShardCounter(settings.assumeSingleShard());
         resolveSettings(dnsClient);
         long intervalMillis = ClientRecovery.CHECK_INTERVAL.toMillis();
         PeriodicTasks.scheduleTask(
@@ -109,14 +114,24 @@ final class SourceClients implements AutoCloseable {
     }
 
     PinnedSession openWriteSession(Predicate<ServerAddress> preference) {
-        return openWriteSession(preference, () -> true);
+        return openWriteSession(preference, server -> true);
     }
 
-    /** Each command fails unsent if {@code acceptsConnection} returns false once the driver has selected a server. */
-    PinnedSession openWriteSession(Predicate<ServerAddress> preference, BooleanSupplier acceptsConnection) {
+    /** Each command fails unsent if {@code acceptsServer} returns false once the driver has selected a server. */
+    PinnedSession openWriteSession(
+            Predicate<ServerAddress> preference, Predicate<@Nullable ServerAddress> acceptsServer) {
         PinningServerSelector.Pin pin = selector.createPin(preference);
-        pin.setConnectionCheck(acceptsConnection);
+        pin.setConnectionCheck(() -> acceptsServer.test(pin.getServer()));
         return openSession(requireResolved(writeClient), getBaseTimeout(), pin, null);
+    }
+
+    /** Opens a session on {@code server} that uses the sockets of the writes. */
+    PinnedSession openBoundWriteSession(ServerAddress server) {
+        return openSession(requireResolved(writeClient), getBaseTimeout(), selector.createBoundPin(server), null);
+    }
+
+    WriteConnection describeWriteConnection(@Nullable ServerAddress server) {
+        return new WriteConnection(server, getConnectionGeneration(), openedWriteSocketCount.get());
     }
 
     /** Like {@link #openWriteSession}, with a timeout that can grow. Blocks. */
@@ -134,7 +149,7 @@ final class SourceClients implements AutoCloseable {
 
     /** Identifies the source again, because it can be sharded or replaced while the service runs. */
     SourceDialect detectDialect(PinnedSession session) {
-        SourceDialect detected = SourceDialect.detectDialect(session, settings.assumeSingleShard());
+        SourceDialect detected = SourceDialect.detectDialect(session, shards);
         dialect = detected;
         return detected;
     }
@@ -147,6 +162,10 @@ final class SourceClients implements AutoCloseable {
     /** Returns the read preference of shared cursors. */
     ReadPreference getReadPreference() {
         return requireResolved(driverSettings).getReadPreference();
+    }
+
+    ShardCounter getShardCounter() {
+        return shards;
     }
 
     ServerHealth getHealth() {
@@ -257,12 +276,18 @@ final class SourceClients implements AutoCloseable {
 
     private synchronized void createWriteClient() {
         if (!closed) {
-            writeClient =
-                    MongoClients.create(configureClient(settings.operationTimeout(), ServerHealth.HEARTBEAT_INTERVAL)
-                            .applyToServerSettings(server -> server.addServerMonitorListener(health))
-                            // A node that takes over as the sentinel writer already has an authenticated connection.
-                            .applyToConnectionPoolSettings(pool -> pool.minSize(1))
-                            .build());
+            var socketCounter = new ConnectionPoolListener() {
+                @Override
+                public void connectionReady(ConnectionReadyEvent event) {
+                    openedWriteSocketCount.incrementAndGet();
+                }
+            };
+            writeClient = MongoClients.create(configureClient(
+                            settings.operationTimeout(), ServerHealth.HEARTBEAT_INTERVAL)
+                    .applyToServerSettings(server -> server.addServerMonitorListener(health))
+                    // A node that takes over as the sentinel writer already has an authenticated connection.
+                    .applyToConnectionPoolSettings(pool -> pool.minSize(1).addConnectionPoolListener(socketCounter))
+                    .build());
         }
     }
 

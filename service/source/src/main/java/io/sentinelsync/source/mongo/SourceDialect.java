@@ -2,9 +2,6 @@ package io.sentinelsync.source.mongo;
 
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
-import java.util.Optional;
-import java.util.function.ToIntFunction;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
@@ -24,21 +21,11 @@ enum SourceDialect {
     private static final int MONGODB_6_WIRE_VERSION = 17;
 
     /** Identifies the source, and refuses one on which a single sentinel does not order all writes. */
-    static SourceDialect detectDialect(PinnedSession session, boolean assumeSingleShard) {
-        SourceDialect dialect = fromHello(runAdminCommand(session, "hello"));
+    static SourceDialect detectDialect(PinnedSession session, ShardCounter shards) {
+        SourceDialect dialect = fromHello(
+                session.runCommand(PinnedSession.ADMIN_DATABASE, new BsonDocument("hello", new BsonInt32(1))));
         if (dialect == DOCUMENTDB) {
-            Optional<Integer> shardCount = countShards(session);
-            if (shardCount.isEmpty() && !assumeSingleShard) {
-                throw new SourceException(
-                        SourceError.SOURCE_SHARD_COUNT_UNKNOWN,
-                        "The source reports its shards through neither listShards nor getShardMap. With several shards,"
-                                + " a checkpoint could be answered early.",
-                        "confirm in the cluster's configuration that it has one shard, and set"
-                                + " source.assume_single_shard to true.");
-            }
-            if (shardCount.orElse(1) > 1) {
-                throw createShardedError();
-            }
+            shards.checkSingleShard(session);
         }
         return dialect;
     }
@@ -68,36 +55,7 @@ enum SourceDialect {
         return MONGODB;
     }
 
-    /** Returns the shard count, or empty if the source reports it through neither command. Builds differ in which they have. */
-    static Optional<Integer> countShards(PinnedSession session) {
-        return readShardCount(
-                        session,
-                        "listShards",
-                        reply -> reply.getArray("shards", new BsonArray()).size())
-                .or(() -> readShardCount(
-                        session,
-                        "getShardMap",
-                        reply -> reply.getDocument("map", new BsonDocument()).size()));
-    }
-
-    private static Optional<Integer> readShardCount(
-            PinnedSession session, String commandName, ToIntFunction<BsonDocument> parser) {
-        try {
-            return Optional.of(parser.applyAsInt(runAdminCommand(session, commandName)))
-                    .filter(count -> count > 0);
-        } catch (SourceException e) {
-            if (DriverErrors.isRefusal(e)) {
-                return Optional.empty();
-            }
-            throw e;
-        }
-    }
-
-    private static BsonDocument runAdminCommand(PinnedSession session, String name) {
-        return session.runCommand(PinnedSession.ADMIN_DATABASE, new BsonDocument(name, new BsonInt32(1)));
-    }
-
-    private static SourceException createShardedError() {
+    static SourceException createShardedError() {
         return new SourceException(
                 SourceError.SOURCE_SHARDED,
                 "The source is sharded. Its change stream does not keep the order of writes on different shards, so a"

@@ -11,14 +11,10 @@ import java.util.List;
 import java.util.Map;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The catalog checks of two streams on one node, of which one has a key query that exceeds the read timeout. */
 class SlowCatalogCheckIT extends MongoSourceFixture {
     @Test
-    @ExpectedToFail(
-            value = "All streams share one TimeoutLevel; see journal/bug-timeouts-grow-with-frozen-sockets.md",
-            withExceptions = AssertionError.class)
     void raisesTimeoutOfSlowCheckWhileOtherChecksSucceed() {
         source.close();
         source = MongoSource.connect(new SourceSettings(server.getUri(), database, Duration.ofSeconds(1)));

@@ -46,7 +46,8 @@ final class CollectionReader {
     private final PrimaryClient primary;
     private final LogHeadCache view;
     private final String namespace;
-    private final long entryIndex;
+    private final Map<String, SeededDocuments> seededByName;
+    private final LogHead head;
     private final @Nullable StoredCollection collection;
     private final @Nullable SeededDocuments seeded;
     private long timeLimitMillis = DEFAULT_TIME_LIMIT_MILLIS;
@@ -57,13 +58,35 @@ final class CollectionReader {
 
     CollectionReader(
             PrimaryClient primary, LogHeadCache view, Map<String, SeededDocuments> seededByName, Namespace namespace) {
+        this(primary, view, seededByName, namespace, view.readLatestHead().join());
+    }
+
+    private CollectionReader(
+            PrimaryClient primary,
+            LogHeadCache view,
+            Map<String, SeededDocuments> seededByName,
+            Namespace namespace,
+            LogHead head) {
         this.primary = primary;
+        this.seededByName = seededByName;
+        this.head = head;
         this.view = view;
         this.namespace = namespace.toString();
-        LogHead head = view.readLatestHead().join();
-        entryIndex = head.entryIndex();
+
         collection = head.state().collections().get(this.namespace);
         seeded = collection == null ? null : seededByName.get(collection.seededName());
+    }
+
+    /** Returns a reader of another collection for the same query. The engine runs a pipeline as one statement, on one snapshot. */
+    CollectionReader openCollection(String name) {
+        var reader = new CollectionReader(
+                primary,
+                view,
+                seededByName,
+                new Namespace(Namespace.parse(namespace).database(), name),
+                head);
+        reader.setTimeLimit(timeLimitMillis);
+        return reader;
     }
 
     /** Limits the time of each batch, if {@code millis} is positive. */
@@ -167,7 +190,7 @@ final class CollectionReader {
     }
 
     private OverlayPage readPage(int collectionId, BsonDocument query, List<Range<DocumentKey>> ranges) {
-        var request = new PageRequest(entryIndex, namespace, collectionId, query, ranges);
+        var request = new PageRequest(head.entryIndex(), namespace, collectionId, query, ranges);
         return primary.callPrimary(PrimaryProtocol.READ_PAGE, request).join();
     }
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.simulator.router;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.sentinelsync.core.Bytes;
@@ -212,9 +213,18 @@ final class ReadCommands {
         }
         while (!stages.isEmpty()) {
             Stage stage = stages.removeFirst();
-            documents = stage.applyTo(documents, computeDemand(stages));
+            documents = stage.name().equals("$unionWith")
+                    ? Iterators.concat(documents, runUnionPipeline(reader, stage.argument()))
+                    : stage.applyTo(documents, computeDemand(stages));
         }
         return documents;
+    }
+
+    private static Iterator<Bytes> runUnionPipeline(CollectionReader reader, BsonValue argument) {
+        BsonDocument union = argument.isString() ? new BsonDocument("coll", argument) : argument.asDocument();
+        return runPipeline(
+                reader.openCollection(union.getString("coll").getValue()),
+                Stage.parsePipeline(union.getArray("pipeline", new BsonArray())));
     }
 
     /** Returns how many documents {@code stages} can consume, which bounds the memory of a sort before them. */

@@ -1,0 +1,169 @@
+package io.sentinelsync.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.junit.jupiter.api.Test;
+
+class RoundRunnerTest {
+    private static final DocumentKey KEY = DocumentKey.fromBsonValue(new BsonInt32(1));
+    private static final CatalogExpectation ORDERS = createExpectation("orders");
+    private static final CatalogExpectation PARTS = createExpectation("parts");
+    private static final Map<String, String> LISTING = Map.of("orders", "uuid", "parts", "uuid", "unselected", "uuid");
+
+    /** Reads that the test completes itself. */
+    private static final class ManualReads implements RoundRunner.Reads {
+        final Map<String, CompletableFuture<SetMultimap<String, DocumentKey>>> queries = new LinkedHashMap<>();
+        final CompletableFuture<Map<String, String>> listing = new CompletableFuture<>();
+        final List<CompletableFuture<?>> waits = new ArrayList<>();
+        boolean isListingStarted;
+
+        @Override
+        public int getMaxCollectionsPerQuery() {
+            return 1;
+        }
+
+        @Override
+        public CompletableFuture<SetMultimap<String, DocumentKey>> findKeys(SetMultimap<String, DocumentKey> keys) {
+            return queries.computeIfAbsent(keys.keySet().iterator().next(), name -> new CompletableFuture<>());
+        }
+
+        @Override
+        public CompletableFuture<Map<String, String>> listCollections() {
+            isListingStarted = true;
+            return listing;
+        }
+
+        @Override
+        public <T> CompletableFuture<T> applyDeadline(CompletableFuture<T> wait) {
+            waits.add(wait);
+            return wait;
+        }
+
+        void returnKey(String collection) {
+            queries.get(collection).complete(ImmutableSetMultimap.of(collection, KEY));
+        }
+
+        void passDeadline() {
+            List.copyOf(waits).forEach(wait -> wait.completeExceptionally(new TimeoutException()));
+        }
+    }
+
+    private final RoundRunner runner = new RoundRunner();
+    private final ManualReads reads = new ManualReads();
+
+    @Test
+    void listsCollectionsOnlyAfterEveryKeyQueryHasReturned() {
+        CompletableFuture<RoundResult> result = runRound(reads);
+
+        reads.returnKey("orders");
+        assertThat(reads.isListingStarted).isFalse();
+        reads.returnKey("parts");
+        reads.listing.complete(LISTING);
+
+        assertThat(result).isCompletedWithValue(createResult(Set.of(ORDERS.getHash(), PARTS.getHash())));
+    }
+
+    @Test
+    void omitsExpectationsWithMissingKeyOrNewCollection() {
+        CompletableFuture<RoundResult> result = runRound(reads);
+
+        reads.queries.get("orders").complete(ImmutableSetMultimap.of());
+        reads.returnKey("parts");
+        reads.listing.complete(Map.of("orders", "uuid", "parts", "uuid", "parts_2", "uuid"));
+
+        assertThat(result).isCompletedWithValue(RoundResult.EMPTY);
+    }
+
+    @Test
+    void reportsReplacedCollectionOfStreamWithoutRequests() {
+        CompletableFuture<RoundResult> result =
+                runner.runRound(new RoundRequest(List.of(ORDERS), List.of(PARTS)), reads);
+
+        reads.returnKey("orders");
+        reads.listing.complete(Map.of("orders", "uuid", "parts", "other"));
+
+        assertThat(reads.queries).containsOnlyKeys("orders");
+        assertThat(result).isCompletedWithValue(new RoundResult(Set.of(ORDERS.getHash()), Set.of(PARTS.getHash())));
+    }
+
+    @Test
+    void omitsExpectationOfOverdueQueryUntilThatQueryEnds() {
+        CompletableFuture<RoundResult> result = runRound(reads);
+        reads.returnKey("orders");
+        reads.passDeadline();
+        reads.listing.complete(LISTING);
+        assertThat(result).isCompletedWithValue(createResult(Set.of(ORDERS.getHash())));
+
+        var secondReads = new ManualReads();
+        assertThat(runRound(secondReads)).isNotDone();
+        assertThat(secondReads.queries).containsOnlyKeys("orders");
+
+        reads.returnKey("parts");
+        var thirdReads = new ManualReads();
+        assertThat(runRound(thirdReads)).isNotDone();
+        assertThat(thirdReads.queries).containsOnlyKeys("orders", "parts");
+    }
+
+    @Test
+    void ignoresKeyThatArrivesAfterListingHasStarted() {
+        CompletableFuture<RoundResult> result = runRound(reads);
+        reads.returnKey("orders");
+        reads.passDeadline();
+
+        reads.returnKey("parts");
+        reads.listing.complete(LISTING);
+
+        assertThat(result).isCompletedWithValue(createResult(Set.of(ORDERS.getHash())));
+    }
+
+    @Test
+    void readsNothingWhileListingIsOverdue() {
+        CompletableFuture<RoundResult> result = runRound(reads);
+        reads.returnKey("orders");
+        reads.returnKey("parts");
+        reads.passDeadline();
+
+        assertThat(result).isCompletedWithValue(RoundResult.EMPTY);
+        assertThat(runRound(new ManualReads())).isCompletedWithValue(RoundResult.EMPTY);
+        reads.listing.complete(LISTING);
+        assertThat(runRound(new ManualReads())).isNotDone();
+    }
+
+    @Test
+    void ignoresResultThatEarlierBumpLeftInSentinel() {
+        var result = new RoundResult(Set.of(1L, -2L), Set.of(3L));
+        BsonDocument sentinel = result.addTo(new BsonDocument(SentinelStore.NONCE_FIELD, new BsonInt64(7)));
+        assertThat(RoundResult.parse(sentinel)).isEqualTo(result);
+
+        sentinel.put(SentinelStore.NONCE_FIELD, new BsonInt64(8));
+
+        assertThat(RoundResult.parse(sentinel)).isEqualTo(RoundResult.EMPTY);
+    }
+
+    private CompletableFuture<RoundResult> runRound(ManualReads roundReads) {
+        return runner.runRound(new RoundRequest(List.of(ORDERS, PARTS), List.of()), roundReads);
+    }
+
+    private static RoundResult createResult(Set<Long> heldHashes) {
+        return new RoundResult(heldHashes, Set.of());
+    }
+
+    private static CatalogExpectation createExpectation(String collection) {
+        return new CatalogExpectation(
+                CollectionFilter.of(List.of(), List.of(collection)),
+                Map.of(collection, "uuid"),
+                Map.of(collection, KEY));
+    }
+}
