@@ -12,7 +12,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -52,7 +51,6 @@ import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
-import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Source;
@@ -220,8 +218,7 @@ public final class IngestService implements AutoCloseable {
             }
             MetadataView metadata = cluster.metadata().getView();
             isSourceRefused = sentinel.findRefusal().isPresent();
-            if (metadata.isEnabled(FeatureLevel.LEVEL_2)
-                    && metadata.get(SpoolPlacement.KEY).isEmpty()) {
+            if (metadata.get(SpoolPlacement.KEY).isEmpty()) {
                 updatePlacement(UnaryOperator.identity());
             }
             SpoolPlacement placement = SpoolPlacement.readFrom(metadata);
@@ -445,7 +442,7 @@ public final class IngestService implements AutoCloseable {
 
         @Override
         public long createReadId() {
-            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_3) ? nextReadId.getAndIncrement() : 0;
+            return nextReadId.getAndIncrement();
         }
 
         @Override
@@ -556,8 +553,7 @@ public final class IngestService implements AutoCloseable {
 
         @Override
         public CompletableFuture<Batch> fetchBatch(long targetBytes) {
-            return supplyAsync(
-                    () -> new Batch(prepareEvents(cursor.fetchBatch(targetBytes)), cursor.hasAdvanced()), pool);
+            return supplyAsync(() -> new Batch(traceBumps(cursor.fetchBatch(targetBytes)), cursor.hasAdvanced()), pool);
         }
 
         @Override
@@ -565,7 +561,7 @@ public final class IngestService implements AutoCloseable {
             cursor.close();
         }
 
-        private List<ChangeEvent> prepareEvents(List<ChangeEvent> batch) {
+        private List<ChangeEvent> traceBumps(List<ChangeEvent> batch) {
             long nowNanos = System.nanoTime();
             for (ChangeEvent event : batch) {
                 if (event instanceof ChangeEvent.SentinelChange change
@@ -574,14 +570,7 @@ public final class IngestService implements AutoCloseable {
                     trace.recordEvent(TracePoint.BUMP_READ, bump.getCheckpointId(), 0, nowNanos);
                 }
             }
-            // A node of an earlier release cannot decode the mark of an insert in a spool's events.
-            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_4)
-                    ? batch
-                    : batch.stream()
-                            .map(event -> event instanceof DocumentChange change
-                                    ? new DocumentChange(change.collection(), change.key(), change.document())
-                                    : event)
-                            .toList();
+            return batch;
         }
     }
 }

@@ -13,11 +13,8 @@ import java.util.List;
  * @param requests the rule set's checkpoint requests that the entry's checkpoint answers
  */
 public record FeedEntry(StreamHead head, List<Operation> operations, List<ObservedRequest> requests) {
-    /** Repeats a row for each of its buckets. Feature level 1 reads only this form. */
-    public static final Codec<FeedEntry> EXPANDED_CODEC =
-            new Codec<>(FeedEntry::writeExpanded, FeedEntry::readExpanded);
 
-    public static final Codec<FeedEntry> SHARED_CODEC = new Codec<>(FeedEntry::writeShared, FeedEntry::readShared);
+    public static final Codec<FeedEntry> CODEC = new Codec<>(FeedEntry::writeTo, FeedEntry::readFrom);
 
     /** Returns approximately the size with a row counted once per bucket. Both ends of a feed's window count this. */
     public int estimateSize() {
@@ -33,29 +30,16 @@ public record FeedEntry(StreamHead head, List<Operation> operations, List<Observ
         return 64 + 24 * requests.size() + OperationLists.estimateSize(operations);
     }
 
-    private void writeShared(BinaryWriter writer) {
+    private void writeTo(BinaryWriter writer) {
         writer.reserveBytes(estimateSharedSize());
         head.writeTo(writer);
         OperationLists.writeOperations(operations, writer).writeList(requests, ObservedRequest::writeTo);
     }
 
-    private static FeedEntry readShared(BinaryReader reader) {
+    private static FeedEntry readFrom(BinaryReader reader) {
         return new FeedEntry(
                 StreamHead.readFrom(reader),
                 OperationLists.readOperations(reader),
-                reader.readList(ObservedRequest::readFrom));
-    }
-
-    private void writeExpanded(BinaryWriter writer) {
-        writer.reserveBytes(estimateSize());
-        head.writeTo(writer);
-        writer.writeList(operations, Operation::writeTo).writeList(requests, ObservedRequest::writeTo);
-    }
-
-    private static FeedEntry readExpanded(BinaryReader reader) {
-        return new FeedEntry(
-                StreamHead.readFrom(reader),
-                reader.readList(Operation::readFrom),
                 reader.readList(ObservedRequest::readFrom));
     }
 }

@@ -16,7 +16,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class BinaryFormatTest {
-    private static final Codec<FeedEntry> CODEC = FeedEntry.EXPANDED_CODEC;
+    private static final Codec<FeedEntry> CODEC = FeedEntry.CODEC;
     private static final FeedEntry ENTRY = new FeedEntry(
             new StreamHead(new LogPosition(300, -7), 9, 8, 299, StreamState.RESNAPSHOTTING),
             List.of(new Operation(

@@ -205,16 +205,6 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
-    public boolean hasFeatureLevel5() {
-        return hasFeatureLevel2();
-    }
-
-    @Override
-    public boolean hasFeatureLevel2() {
-        return simulation.sharesScans;
-    }
-
-    @Override
     public void recordAnswer(ObservedRequest request) {}
 
     @Override

@@ -115,7 +115,7 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
 
     @Override
     public long createReadId() {
-        return simulation.chainsReads ? ++simulation.lastReadId : 0;
+        return ++simulation.lastReadId;
     }
 
     @Override
@@ -152,11 +152,6 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
     @Override
     public boolean isAlive(NodeId node) {
         return true;
-    }
-
-    @Override
-    public boolean sharesScans() {
-        return simulation.sharesScans;
     }
 
     @Override

@@ -4,9 +4,7 @@ import static io.sentinelsync.replicator.ReplicatorError.CHANGE_STREAM_INVALIDAT
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.WorkerLimits;
@@ -235,30 +233,14 @@ class SharedScanTest extends ScenarioTestBase {
     }
 
     @Test
-    void callsOnlyOwnWorkerAndLogsFirstFormatAtFeatureLevelOne() {
-        simulation.sharesScans = false;
-
-        changeDocumentsUnseen();
-
-        assertResnapshotsOnce(SourceError.RESUME_TOKEN_REJECTED);
-        assertThat(simulation.workers.get(1).reads).isEmpty();
-        assertThat(listNewEntries().stream().flatMap(entry -> entry.indexChanges().stream()))
-                .filteredOn(change -> change.key().equals(IndexKeys.SCAN_PLAN))
-                .isNotEmpty()
-                .allMatch(change -> new BinaryReader(change.value()).readByte() == 1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void compressesEntriesOfSnapshotOnlyAtFeatureLevelTwo(boolean hasLevelTwo) {
-        simulation.sharesScans = hasLevelTwo;
+    void compressesOnlyEntriesOfSnapshot() {
         ModelStream added = addStreams(1).get(0);
         simulation.awaitConvergence();
         int snapshotCount = added.compressedEntryCount;
         IntStream.range(0, DOCUMENT_COUNT).forEach(id -> source.putDocument(ORDERS, id, FIRST_OWNER, false));
         simulation.awaitConvergence();
 
-        assertThat(snapshotCount > 0).isEqualTo(hasLevelTwo);
+        assertThat(snapshotCount).isPositive();
         assertThat(added.compressedEntryCount).isEqualTo(snapshotCount);
     }
 

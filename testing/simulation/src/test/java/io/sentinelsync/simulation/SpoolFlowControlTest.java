@@ -16,9 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Only the window of a stream's reads limits how fast events leave a spool. The documents arrive at 10 MB/s, which is more
@@ -50,10 +48,8 @@ class SpoolFlowControlTest extends ScenarioTestBase {
         source.paddingBytes = DOCUMENT_BYTES;
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void drainsBacklogWhileWritesExceedBudget(boolean chainsReads) {
-        simulation.chainsReads = chainsReads;
+    @Test
+    void drainsBacklogWhileWritesExceedBudget() {
         spools.forEach(this::startContention);
         stream.getLeader().crashLeader();
         writeDocuments(BACKLOG_DOCUMENT_COUNT);
@@ -82,19 +78,15 @@ class SpoolFlowControlTest extends ScenarioTestBase {
 
     /** Each document exceeds a reply's limit by enough to end the chain, so the reads behind it are void. */
     @Test
-    void appliesLargeDocumentsOnceWhenFeatureLevelRisesDuringBacklog() {
-        simulation.chainsReads = false;
+    void appliesLargeDocumentsOnceDuringBacklog() {
         source.paddingBytes = 900_000;
         stream.getLeader().crashLeader();
         writeDocuments(30);
 
         stream.electLeader();
-        simulation.runUntil(() -> listNewOperations().size() >= 5);
-        simulation.chainsReads = true;
 
         assertConvergesWithoutResnapshot();
         assertThat(listNewOperations()).hasSize(writeCount);
-        assertThat(simulation.lastReadId).isPositive();
     }
 
     @Test
@@ -113,10 +105,10 @@ class SpoolFlowControlTest extends ScenarioTestBase {
         loop.runFor(Duration.ofMillis(900));
 
         StreamId rulesId = stream.getLatestRules().id();
-        var first = reader.readEvents(new ReadRequest(rulesId, start, null, 1 << 20, 0, 0));
+        var first = reader.readEvents(new ReadRequest(rulesId, start, null, 1 << 20, ++simulation.lastReadId, 0));
         simulation.runUntil(first::isDone);
-        var second =
-                reader.readEvents(new ReadRequest(rulesId, next, first.join().nextOffset(), 1 << 20, 0, 0));
+        var second = reader.readEvents(
+                new ReadRequest(rulesId, next, first.join().nextOffset(), 1 << 20, ++simulation.lastReadId, 0));
         simulation.runUntil(second::isDone);
 
         assertThat(first.join().events()).hasSize(3).last().isInstanceOf(ChangeEvent.SentinelChange.class);

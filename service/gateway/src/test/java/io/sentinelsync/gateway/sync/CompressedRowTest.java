@@ -2,7 +2,6 @@ package io.sentinelsync.gateway.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.gateway.model.ModelCluster;
 import java.util.List;
@@ -24,7 +23,6 @@ class CompressedRowTest {
         simulation.publishCheckpoint();
         syncClient = simulation.connectClient("ana");
 
-        cluster.update((metadata, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_3));
         for (int index = 0; index < 100; index++) {
             simulation.source.writeDocument("jobs", "sample" + index, "ben", index + CONTENT);
         }

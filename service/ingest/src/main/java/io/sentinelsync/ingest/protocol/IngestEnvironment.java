@@ -38,7 +38,7 @@ public interface IngestEnvironment {
     /** The result completes on a thread that must not block. */
     <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout);
 
-    /** Returns a positive number that no other call on any node is likely to return, or 0 below feature level 3. */
+    /** Returns a positive number that no other call on any node is likely to return. */
     long createReadId();
 
     /** Reports an unexpected failure, after which the caller tries again. */

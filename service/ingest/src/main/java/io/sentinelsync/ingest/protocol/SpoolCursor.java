@@ -71,12 +71,6 @@ final class SpoolCursor implements AsyncCursor {
             position = SpoolPosition.createAt(sentinel);
             offset = null;
         }
-
-        /** No read can continue one without an ID, even if the feature level has risen since. */
-        boolean acceptsRead() {
-            return reads.isEmpty()
-                    || (reads.size() < WINDOW_SIZE && reads.getLast().request().id() != 0);
-        }
     }
 
     /** {@code reply} completes with null if the call fails. */
@@ -240,14 +234,14 @@ final class SpoolCursor implements AsyncCursor {
                 && EventCodec.estimateSize(bufferedEvents) < targetBytes
                 && session.equals(preferred)
                 && isCurrent(session)
-                && session.acceptsRead()) {
+                && session.reads.size() < WINDOW_SIZE) {
             long id = environment.createReadId();
-            int maxBytes = Math.toIntExact(Math.max(1, targetBytes / (id == 0 ? 1 : WINDOW_SIZE)));
+            int maxBytes = Math.toIntExact(Math.max(1, targetBytes / WINDOW_SIZE));
             long previousId = session.reads.isEmpty()
                     ? 0
                     : session.reads.getLast().request().id();
             var request = new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes, id, previousId);
-            var method = SpoolMethods.READ_METHODS.get((hasBacklog ? 2 : 0) + (id == 0 ? 0 : 1));
+            var method = hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS;
             CompletableFuture<@Nullable ReadReply> reply = environment
                     .callNode(session.node, method, request, SpoolMethods.TIMEOUT)
                     .exceptionally(cause -> null);

@@ -42,7 +42,7 @@ public final class SpoolMethods {
      * sentinel} in another segment.
      *
      * @param sentinel the last sentinel event before {@code offset}
-     * @param id identifies the read, or is 0 below feature level 3, where a stream has one read in flight
+     * @param id identifies the read
      * @param previousId if it is not 0, the spool ignores {@code sentinel} and {@code offset}, and continues where its reply to
      *     that read ends. The replies are thus those that the stream would get by sending each read after the previous reply
      */
@@ -60,9 +60,7 @@ public final class SpoolMethods {
         void writeTo(BinaryWriter writer) {
             sentinel.writeTo(writer.writeLong(streamId.value()));
             writer.writeVarLong(maxBytes).writeNullable(offset, SegmentOffset::writeTo);
-            if (id != 0) {
-                writer.writeLong(id).writeLong(previousId);
-            }
+            writer.writeLong(id).writeLong(previousId);
         }
 
         static ReadRequest readFrom(BinaryReader reader) {
@@ -70,8 +68,8 @@ public final class SpoolMethods {
             SentinelId sentinel = SentinelId.readFrom(reader);
             int maxBytes = reader.readVarInt();
             SegmentOffset offset = reader.readNullable(SegmentOffset::readFrom);
-            long id = reader.hasRemaining() ? reader.readLong() : 0;
-            return new ReadRequest(streamId, sentinel, offset, maxBytes, id, id == 0 ? 0 : reader.readLong());
+
+            return new ReadRequest(streamId, sentinel, offset, maxBytes, reader.readLong(), reader.readLong());
         }
     }
 
@@ -110,8 +108,8 @@ public final class SpoolMethods {
         void writeTo(BinaryWriter writer, Codec<List<ChangeEvent>> eventCodec) {
             eventCodec.encoder().accept(events, writer.writeString(outcome.name()));
             writer.writeNullable(nextOffset, SegmentOffset::writeTo);
-            // Release 0.2.0 reads one more flag.
-            writer.writeLong(cursorId).writeBoolean(hasBacklog).writeBoolean(false);
+
+            writer.writeLong(cursorId).writeBoolean(hasBacklog);
         }
 
         static ReadReply readFrom(BinaryReader reader, Codec<List<ChangeEvent>> eventCodec) {
@@ -159,8 +157,7 @@ public final class SpoolMethods {
      * @param isLive whether it has a reader that gets events from the source, however slowly
      * @param resumePoint where its cursor is
      * @param hasCopiedAll whether it holds every needed event that it has been offered
-     * @param heldCounters release 0.2.0 neither writes nor reads this field, and is assumed to hold everything
-     * @param heldEvents null for a peer that neither writes nor reads this last field, which is assumed to hold all collections
+     * @param heldEvents null for a peer that has not reported them, which is assumed to hold all collections
      */
     record PeerState(
             boolean isLive,
@@ -192,9 +189,7 @@ public final class SpoolMethods {
                     reader.readBoolean(),
                     reader.readNullable(ResumePoint::readFrom),
                     reader.readBoolean(),
-                    reader.hasRemaining()
-                            ? reader.readList(unused -> new CounterRange(reader.readVarLong(), reader.readVarLong()))
-                            : List.of(new CounterRange(0, Long.MAX_VALUE)),
+                    reader.readList(unused -> new CounterRange(reader.readVarLong(), reader.readVarLong())),
                     reader.hasRemaining() ? HeldEvents.readFrom(reader) : null);
         }
     }
@@ -236,12 +231,12 @@ public final class SpoolMethods {
     /** Ends a call to a node that is paused or cut off. Nothing waits for it while another spool is ahead. */
     static final Duration TIMEOUT = FailureTimeouts.scaleMillis(3000);
 
-    /** Two versions each for live events and for a backlog. Version 2, of feature level 3, chains reads and compresses a backlog. */
-    static final List<RpcMethod<ReadRequest, ReadReply>> READ_METHODS = List.of(
-            createReadMethod("ingest.readEvents", 1, TrafficClass.FEED, EventCodec.PLAIN),
-            createReadMethod("ingest.readEvents", 2, TrafficClass.FEED, EventCodec.PLAIN),
-            createReadMethod("ingest.readBacklog", 1, TrafficClass.BULK, EventCodec.PLAIN),
-            createReadMethod("ingest.readBacklog", 2, TrafficClass.BULK, EventCodec.COMPRESSED));
+    static final RpcMethod<ReadRequest, ReadReply> READ_EVENTS =
+            createReadMethod("ingest.readEvents", 2, TrafficClass.FEED, EventCodec.PLAIN);
+
+    /** Like {@link #READ_EVENTS}, but compressed and on the bulk connection, so that it delays no live event. */
+    static final RpcMethod<ReadRequest, ReadReply> READ_BACKLOG =
+            createReadMethod("ingest.readBacklog", 2, TrafficClass.BULK, EventCodec.COMPRESSED);
 
     static final RpcMethod<HeadRequest, Optional<SentinelId>> AWAIT_HEAD = new RpcMethod<>(
             "ingest.awaitHead",

@@ -145,7 +145,7 @@ public final class SpoolNode implements AutoCloseable {
 
     /** Registers every method of {@link SpoolMethods}. {@code node} returns the node's spool, or throws if there is none. */
     public static void registerHandlers(SpoolMethods.Registry registry, Supplier<SpoolNode> node) {
-        for (var method : SpoolMethods.READ_METHODS) {
+        for (var method : List.of(SpoolMethods.READ_EVENTS, SpoolMethods.READ_BACKLOG)) {
             registry.register(method, request -> node.get().server.readEvents(request));
         }
         registry.register(SpoolMethods.AWAIT_HEAD, request -> node.get().server.awaitHead(request));

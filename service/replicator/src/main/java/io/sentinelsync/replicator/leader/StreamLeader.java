@@ -3,7 +3,6 @@ package io.sentinelsync.replicator.leader;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
@@ -216,16 +215,6 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
                         () -> source.checkCatalog(keys), context.resources().getBlockingPool()),
                 (reply, nowNanos) -> protocol.onCheckCompleted(checkId, reply, nowNanos),
                 (failure, nowNanos) -> protocol.onCheckFailed(checkId, failure, nowNanos));
-    }
-
-    @Override
-    public boolean hasFeatureLevel5() {
-        return context.cluster().metadata().getView().isEnabled(FeatureLevel.LEVEL_5);
-    }
-
-    @Override
-    public boolean hasFeatureLevel2() {
-        return context.scans().sharesScans();
     }
 
     @Override

@@ -18,7 +18,7 @@ final class EntryAppender {
     private final PositionTracker position;
     private final SnapshotScanner scanner;
     private final LogWriter log;
-    private final StreamEffects effects;
+
     private final Supplier<ResourceLimits> limits;
     private final CommitPacer pacer;
     private final long stallTimeoutNanos;
@@ -39,7 +39,7 @@ final class EntryAppender {
         this.position = position;
         this.scanner = scanner;
         this.log = log;
-        this.effects = effects;
+
         this.limits = limits;
         pacer = new CommitPacer(settings, effects, nowNanos);
         stallTimeoutNanos = settings.stallTimeout().toNanos();
@@ -105,8 +105,7 @@ final class EntryAppender {
         // Compression takes milliseconds, so only the large entries of a snapshot get it: no confirmation waits for
         // those.
         boolean isCompressed = sequencer.getState() != StreamState.STREAMING
-                && 8 * sequencer.getPendingBytes() >= limits.get().getEntryBytes()
-                && effects.hasFeatureLevel2();
+                && 8 * sequencer.getPendingBytes() >= limits.get().getEntryBytes();
         log.appendEntry(position.getPosition(), isCompressed);
     }
 

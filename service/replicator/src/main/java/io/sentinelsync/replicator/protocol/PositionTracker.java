@@ -9,7 +9,6 @@ import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ResumeToken;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,7 @@ final class PositionTracker {
 
     private record ReceivedToken(ResumeToken token, long receivedAtNanos) {}
 
-    /** A position does not say which of the two it has, because the feature level can rise at any time. */
+    /** New positions have {@code fromLevel5}. A stored position does not say which of the two it has, so a replay may match either. */
     private record Digests(long beforeLevel5, long fromLevel5) {
         static final Digests EMPTY = new Digests(0, 0);
 
@@ -51,7 +50,6 @@ final class PositionTracker {
         }
     }
 
-    private final BooleanSupplier hasFeatureLevel5;
     private Phase phase = Phase.ANCHORING;
     private @Nullable ReceivedToken resumeToken;
     private @Nullable ReceivedToken lastToken;
@@ -61,8 +59,8 @@ final class PositionTracker {
     private long skippedCount;
     private Digests skippedDigests = Digests.EMPTY;
 
-    PositionTracker(@Nullable ResumePosition logged, BooleanSupplier hasFeatureLevel5, long nowNanos) {
-        this.hasFeatureLevel5 = hasFeatureLevel5;
+    PositionTracker(@Nullable ResumePosition logged, long nowNanos) {
+
         if (logged != null) {
             resumeToken = new ReceivedToken(logged.token(), nowNanos);
             lastSentinel = logged.sentinel();
@@ -134,10 +132,11 @@ final class PositionTracker {
 
     @Nullable
     ResumePosition getPosition() {
-        long eventDigest = hasFeatureLevel5.getAsBoolean() ? eventDigests.fromLevel5() : eventDigests.beforeLevel5();
+
         return resumeToken == null
                 ? null
-                : new ResumePosition(resumeToken.token(), requireNonNull(lastSentinel), eventCount, eventDigest);
+                : new ResumePosition(
+                        resumeToken.token(), requireNonNull(lastSentinel), eventCount, eventDigests.fromLevel5());
     }
 
     boolean hasPosition() {

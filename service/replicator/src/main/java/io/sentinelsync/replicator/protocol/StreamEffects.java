@@ -51,10 +51,9 @@ public interface StreamEffects {
     void avoidWorker(NodeId worker);
 
     /** Returns whether the feature level allows compressed entries, and a scan plan with channels. */
-    boolean hasFeatureLevel2();
-
-    /** Returns whether every member accepts a position whose digest counts a rejected document as deleted. */
-    boolean hasFeatureLevel5();
+    default boolean hasFeatureLevel2() {
+        return true;
+    }
 
     /** Reports, for measurements only, that the next entry will answer {@code request}. */
     void recordAnswer(ObservedRequest request);

@@ -89,7 +89,7 @@ public final class StreamProtocol {
         index = new IndexOverlay(appliedIndex);
         sequencer = new Sequencer(ruleSet, applied.progress(), index, effects::recordAnswer);
         log = new LogWriter(applied, sequencer, index, effects);
-        position = new PositionTracker(applied.progress().position(), effects::hasFeatureLevel5, nowNanos);
+        position = new PositionTracker(applied.progress().position(), nowNanos);
         cursor = new CursorSupervisor(
                 cursorId -> effects.openCursor(cursorId, position.beginCursor()),
                 effects::closeCursor,

@@ -92,7 +92,7 @@ public final class ScanClient {
 
     /** Returns the worker for {@code channel}, or the next one that is alive and has not just failed. */
     synchronized NodeId selectWorker(int channel) {
-        List<NodeId> workers = environment.sharesScans() ? environment.listWorkers() : List.of();
+        List<NodeId> workers = environment.listWorkers();
         failedAtNanos.values().removeIf(nanos -> environment.getNanos() - nanos >= AVOIDANCE_NANOS);
         for (int step = 0; step < workers.size(); step++) {
             NodeId worker = workers.get((channel + step) % workers.size());

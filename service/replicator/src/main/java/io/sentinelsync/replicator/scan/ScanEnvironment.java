@@ -28,9 +28,6 @@ public interface ScanEnvironment {
 
     boolean isAlive(NodeId node);
 
-    /** Returns false while the feature level is 1. Each leader then calls only the worker of its own node. */
-    boolean sharesScans();
-
     /** The result completes on a thread that must not block. */
     <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout);
 }

@@ -8,7 +8,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.ClusterError;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
@@ -165,11 +164,6 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     @Override
     public boolean isAlive(NodeId node) {
         return cluster.liveness().isAlive(node);
-    }
-
-    @Override
-    public boolean sharesScans() {
-        return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_2);
     }
 
     @Override

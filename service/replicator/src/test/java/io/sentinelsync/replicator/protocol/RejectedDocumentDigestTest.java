@@ -35,7 +35,6 @@ class RejectedDocumentDigestTest {
     private final DocumentEvaluator evaluator = new DocumentEvaluator(RULES::evaluateDocument, null, null);
     private final EvaluatedDocument rejected = evaluator.evaluateDocument("orders", KEY, DOCUMENT);
     private final EvaluatedDocument deleted = evaluator.evaluateDocument("orders", KEY, null);
-    private boolean hasFeatureLevel5 = true;
 
     @Test
     void resumesOnCursorThatExcludesRejectedDocument() {
@@ -47,18 +46,9 @@ class RejectedDocumentDigestTest {
     }
 
     @Test
-    void logsDigestOfEarlierReleasesBelowLevel5() {
-        hasFeatureLevel5 = false;
-
+    void resumesFromPositionStoredBelowLevel5AndConvertsIt() {
         long contentHash = DocumentEvaluator.combineHashes(deleted.contentHash(), DOCUMENT.computeHash());
-        assertThat(applyRejectedDocument().eventDigest()).isEqualTo(DocumentEvaluator.combineHashes(0, contentHash));
-    }
-
-    @Test
-    void resumesAtLevel5FromEarlierPositionAndConvertsIt() {
-        hasFeatureLevel5 = false;
-        ResumePosition logged = applyRejectedDocument();
-        hasFeatureLevel5 = true;
+        var logged = new ResumePosition(TOKEN, SENTINEL.getId(), 1, DocumentEvaluator.combineHashes(0, contentHash));
         PositionTracker tracker = resumeAt(logged);
 
         assertThat(observeChange(tracker, rejected)).isEqualTo(Action.DISCARD);
@@ -80,7 +70,7 @@ class RejectedDocumentDigestTest {
     }
 
     private PositionTracker resumeAt(ResumePosition position) {
-        var tracker = new PositionTracker(position, () -> hasFeatureLevel5, 0);
+        var tracker = new PositionTracker(position, 0);
         tracker.beginCursor();
         tracker.observeSentinel(new StreamEvent.Sentinel(TOKEN, SENTINEL, null), false, 0);
         return tracker;

@@ -1,6 +1,5 @@
 package io.sentinelsync.stream.compression;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RowDictionary;
@@ -37,12 +36,10 @@ public final class RowCompressor {
         trainer = new DictionaryTrainer(streamId, metadata, trainingExecutor);
     }
 
-    /** Returns {@code plain} itself for a lookup row, below feature level 3, and if compression does not shorten it. */
+    /** Returns {@code plain} itself for a lookup row, and if compression does not shorten it. */
     public Bytes compressRow(String bucket, String table, Bytes plain) {
         MetadataView metadataView = metadata.getView();
-        if (plain.length() < MIN_ROW_BYTES
-                || Buckets.isLookup(bucket)
-                || !metadataView.isEnabled(FeatureLevel.LEVEL_3)) {
+        if (plain.length() < MIN_ROW_BYTES || Buckets.isLookup(bucket)) {
             return plain;
         }
         if (metadataView.getVersion() > loadedMetadataVersion) {

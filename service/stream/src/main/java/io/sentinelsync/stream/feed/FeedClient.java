@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ConfirmationStage;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Address;
@@ -29,7 +28,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** Implements {@link Feeds} over RPC. */
 public final class FeedClient implements Feeds, AutoCloseable {
@@ -40,7 +38,6 @@ public final class FeedClient implements Feeds, AutoCloseable {
 
     private final NodeId nodeId;
     private final Rpc rpc;
-    private final Supplier<FeatureLevel> featureLevel;
 
     private final MemberLocator locator;
     private final Timer stageTimer;
@@ -56,7 +53,6 @@ public final class FeedClient implements Feeds, AutoCloseable {
     FeedClient(
             NodeId nodeId,
             Rpc rpc,
-            Supplier<FeatureLevel> featureLevel,
             Function<StreamId, List<Address>> memberLookup,
             Predicate<Address> hasFailed,
             MeterRegistry meters,
@@ -65,12 +61,12 @@ public final class FeedClient implements Feeds, AutoCloseable {
         this.stageTimer = ConfirmationStage.FEED.registerTimer(meters);
         this.nodeId = nodeId;
         this.rpc = rpc;
-        this.featureLevel = featureLevel;
+
         this.locator = new MemberLocator(rpc, memberLookup, hasFailed);
-        FeedProtocol.ENTRY_METHODS.forEach(methods -> rpc.register(methods.push(), push -> {
+        rpc.register(FeedProtocol.PUSH, push -> {
             receivers.getOrDefault(push.subscriptionId(), unused -> {}).accept(push);
             return CompletableFuture.completedFuture(true);
-        }));
+        });
         timer = PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendReports, REPORT_INTERVAL);
     }
 
@@ -78,7 +74,6 @@ public final class FeedClient implements Feeds, AutoCloseable {
         var client = new FeedClient(
                 cluster.nodeId(),
                 cluster.rpc(),
-                () -> cluster.metadata().getView().getFeatureLevel(),
                 streamId -> cluster.metadata()
                         .getView()
                         .get(StreamPlacement.TABLE.getKey(streamId))
@@ -107,7 +102,6 @@ public final class FeedClient implements Feeds, AutoCloseable {
         return new PartitionFeedClient(
                 new FeedProtocol.PartitionRead(streamId, partitions, after),
                 rpc,
-                featureLevel,
                 locator,
                 getSeenIndex(streamId),
                 listener);

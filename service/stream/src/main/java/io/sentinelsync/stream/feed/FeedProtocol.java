@@ -1,6 +1,5 @@
 package io.sentinelsync.stream.feed;
 
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
@@ -35,9 +34,6 @@ final class FeedProtocol {
             "feed.getState", TrafficClass.CONTROL, STREAM_ID, new Codec<>(MemberState::writeTo, MemberState::readFrom));
     static final RpcMethod<StreamId, StreamHead> READ_LATEST_HEAD =
             new RpcMethod<>("feed.readLatestHead", TrafficClass.CONTROL, STREAM_ID, StreamHead.CODEC);
-    /** Requires feature level 2. */
-    static final RpcMethod<StreamId, StreamHead> READ_UNVERIFIED_HEAD =
-            new RpcMethod<>("feed.readUnverifiedHead", TrafficClass.CONTROL, STREAM_ID, StreamHead.CODEC);
 
     static final RpcMethod<FlushReport, Boolean> REPORT_FLUSH = new RpcMethod<>(
             "feed.reportFlush", TrafficClass.CONTROL, Codec.ofJson(FlushReport.class), RpcMethod.ACKNOWLEDGEMENT);
@@ -50,40 +46,16 @@ final class FeedProtocol {
             new Codec<>(Update::writeTo, Update::readFrom),
             RpcMethod.ACKNOWLEDGEMENT);
 
-    private static final EntryMethods EXPANDED_METHODS = EntryMethods.create(1, FeedEntry.EXPANDED_CODEC);
-    private static final EntryMethods SHARED_METHODS = EntryMethods.create(2, FeedEntry.SHARED_CODEC);
-
-    /** A node serves all of these, and calls those of {@link #selectEntryMethods}. */
-    static final List<EntryMethods> ENTRY_METHODS = List.of(EXPANDED_METHODS, SHARED_METHODS);
+    static final RpcMethod<PartitionRead, PartitionBatch> READ_PARTITIONS = new RpcMethod<>(
+            "feed.readPartitions",
+            2,
+            TrafficClass.BULK,
+            new Codec<>(PartitionRead::writeTo, PartitionRead::readFrom),
+            new Codec<>(PartitionBatch::writeTo, PartitionBatch::readFrom));
+    static final RpcMethod<Push, Boolean> PUSH = new RpcMethod<>(
+            "feed.push", 2, TrafficClass.FEED, new Codec<>(Push::writeTo, Push::readFrom), RpcMethod.ACKNOWLEDGEMENT);
 
     private FeedProtocol() {}
-
-    static EntryMethods selectEntryMethods(FeatureLevel level) {
-        return level.isAtLeast(FeatureLevel.LEVEL_2) ? SHARED_METHODS : EXPANDED_METHODS;
-    }
-
-    /** The methods that carry operations, in one encoding. */
-    record EntryMethods(RpcMethod<PartitionRead, PartitionBatch> readPartitions, RpcMethod<Push, Boolean> push) {
-        static EntryMethods create(int version, Codec<FeedEntry> entryCodec) {
-            return new EntryMethods(
-                    new RpcMethod<>(
-                            "feed.readPartitions",
-                            version,
-                            TrafficClass.BULK,
-                            new Codec<>(PartitionRead::writeTo, PartitionRead::readFrom),
-                            new Codec<>(
-                                    (batch, writer) -> batch.writeTo(writer, entryCodec),
-                                    reader -> PartitionBatch.readFrom(reader, entryCodec))),
-                    new RpcMethod<>(
-                            "feed.push",
-                            version,
-                            TrafficClass.FEED,
-                            new Codec<>(
-                                    (push, writer) -> push.writeTo(writer, entryCodec),
-                                    reader -> Push.readFrom(reader, entryCodec)),
-                            RpcMethod.ACKNOWLEDGEMENT));
-        }
-    }
 
     record MemberRole(boolean knowsLeader, boolean isLeader) {
         static final MemberRole ISOLATED = new MemberRole(false, false);
@@ -102,7 +74,6 @@ final class FeedProtocol {
         }
     }
 
-    /** Earlier releases omit and ignore {@code voterHistory}. */
     record MemberState(MemberRole role, long headIndex, VoterHistory voterHistory) {
         void writeTo(BinaryWriter writer) {
             role.writeTo(writer);
@@ -111,14 +82,11 @@ final class FeedProtocol {
         }
 
         static MemberState readFrom(BinaryReader reader) {
-            return new MemberState(
-                    MemberRole.readFrom(reader),
-                    reader.readVarLong(),
-                    reader.hasRemaining() ? VoterHistory.readFrom(reader) : VoterHistory.UNKNOWN);
+            return new MemberState(MemberRole.readFrom(reader), reader.readVarLong(), VoterHistory.readFrom(reader));
         }
     }
 
-    /** A {@link StorageProgress} as JSON. Feature level 1 omits and ignores the last two fields. */
+    /** A {@link StorageProgress} as JSON. */
     record FlushReport(
             StreamId streamId,
             NodeId nodeId,
@@ -158,12 +126,12 @@ final class FeedProtocol {
 
     /** {@code merged} is null if no entry was committed while the read waited. */
     record PartitionBatch(boolean hasMore, @Nullable FeedEntry merged) {
-        void writeTo(BinaryWriter writer, Codec<FeedEntry> entryCodec) {
-            writer.writeBoolean(hasMore).writeNullable(merged, entryCodec.encoder());
+        void writeTo(BinaryWriter writer) {
+            writer.writeBoolean(hasMore).writeNullable(merged, FeedEntry.CODEC.encoder());
         }
 
-        static PartitionBatch readFrom(BinaryReader reader, Codec<FeedEntry> entryCodec) {
-            return new PartitionBatch(reader.readBoolean(), reader.readNullable(entryCodec.decoder()));
+        static PartitionBatch readFrom(BinaryReader reader) {
+            return new PartitionBatch(reader.readBoolean(), reader.readNullable(FeedEntry.CODEC.decoder()));
         }
     }
 
@@ -224,12 +192,12 @@ final class FeedProtocol {
      */
     record Push(
             long subscriptionId, long sequence, long filterVersion, boolean isGap, MemberRole role, FeedEntry entry) {
-        void writeTo(BinaryWriter writer, Codec<FeedEntry> entryCodec) {
+        void writeTo(BinaryWriter writer) {
             role.writeTo(writer.writeLong(subscriptionId)
                     .writeVarLong(sequence)
                     .writeVarLong(filterVersion)
                     .writeBoolean(isGap));
-            entryCodec.encoder().accept(entry, writer);
+            FeedEntry.CODEC.encoder().accept(entry, writer);
         }
 
         /** See {@link OperationLists#copyRows}. */
@@ -238,14 +206,14 @@ final class FeedProtocol {
             return new Push(subscriptionId, sequence, filterVersion, isGap, role, copy);
         }
 
-        static Push readFrom(BinaryReader reader, Codec<FeedEntry> entryCodec) {
+        static Push readFrom(BinaryReader reader) {
             return new Push(
                     reader.readLong(),
                     reader.readVarLong(),
                     reader.readVarLong(),
                     reader.readBoolean(),
                     MemberRole.readFrom(reader),
-                    entryCodec.decoder().apply(reader));
+                    FeedEntry.CODEC.decoder().apply(reader));
         }
     }
 }

@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.FailureCounter;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.NodeId;
@@ -22,7 +21,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Routes feed requests to the publishers of the streams of which this node is a member. */
 public final class FeedServer implements AutoCloseable {
@@ -31,7 +29,6 @@ public final class FeedServer implements AutoCloseable {
 
     private final NodeId nodeId;
     private final Rpc rpc;
-    private final Supplier<FeatureLevel> featureLevel;
 
     private final LongSupplier cacheBytesPerStream;
     private final Map<StreamId, FeedPublisher> publishers = new ConcurrentHashMap<>();
@@ -49,7 +46,6 @@ public final class FeedServer implements AutoCloseable {
     FeedServer(
             NodeId nodeId,
             Rpc rpc,
-            Supplier<FeatureLevel> featureLevel,
             Function<StreamId, VoterHistory> voterHistoryLookup,
             LongSupplier cacheBytesPerStream,
             MeterRegistry meters) {
@@ -59,7 +55,7 @@ public final class FeedServer implements AutoCloseable {
                 "A read of a stream's log failed, so a gateway reloads its buckets from storage");
         this.nodeId = nodeId;
         this.rpc = rpc;
-        this.featureLevel = featureLevel;
+
         this.cacheBytesPerStream = cacheBytesPerStream;
         rpc.register(
                 FeedProtocol.GET_STATE,
@@ -68,13 +64,9 @@ public final class FeedServer implements AutoCloseable {
         rpc.register(
                 FeedProtocol.READ_LATEST_HEAD,
                 streamId -> getPublisher(streamId).readLatestHead());
-        // Gateways of release 0.2.0 call this for clients without data, which must not start at an unverified head
-        // either.
         rpc.register(
-                FeedProtocol.READ_UNVERIFIED_HEAD,
-                streamId -> getPublisher(streamId).readLatestHead());
-        FeedProtocol.ENTRY_METHODS.forEach(methods -> rpc.register(
-                methods.readPartitions(), read -> getPublisher(read.streamId()).readPartitions(read)));
+                FeedProtocol.READ_PARTITIONS,
+                read -> getPublisher(read.streamId()).readPartitions(read));
         rpc.register(FeedProtocol.REPORT_FLUSH, report -> {
             getPublisher(report.streamId()).recordFlush(report);
             return CompletableFuture.completedFuture(true);
@@ -95,7 +87,6 @@ public final class FeedServer implements AutoCloseable {
         return new FeedServer(
                 cluster.nodeId(),
                 cluster.rpc(),
-                () -> cluster.metadata().getView().getFeatureLevel(),
                 streamId -> raftHost.getVoterHistory(streamId.value()),
                 () -> cacheBytes
                         / Math.max(
@@ -113,7 +104,7 @@ public final class FeedServer implements AutoCloseable {
                 nodeId,
                 (subscriber, push) -> rpc.send(
                         subscriber,
-                        FeedProtocol.selectEntryMethods(featureLevel.get()).push(),
+                        FeedProtocol.PUSH,
                         // A local message is passed by reference, and the feed's window counts only its rows.
                         subscriber.equals(rpc.getAddress()) ? push.copyRows() : push),
                 source,

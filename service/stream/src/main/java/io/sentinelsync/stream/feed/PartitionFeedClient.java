@@ -3,7 +3,6 @@ package io.sentinelsync.stream.feed;
 import static io.sentinelsync.core.FailureTimeouts.scaleMillis;
 
 import io.netty.channel.EventLoop;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.Futures;
@@ -27,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Polls a member for a storage node. One read is in progress at a time, and overlaps the listener's previous batch. */
@@ -48,7 +46,6 @@ final class PartitionFeedClient implements PartitionFeed {
     private final StreamId streamId;
     private final BitSet partitions;
     private final Rpc rpc;
-    private final Supplier<FeatureLevel> featureLevel;
 
     private final MemberLocator locator;
     private final AtomicLong seenIndex;
@@ -75,17 +72,13 @@ final class PartitionFeedClient implements PartitionFeed {
     private volatile boolean isClosed;
 
     PartitionFeedClient(
-            PartitionRead start,
-            Rpc rpc,
-            Supplier<FeatureLevel> featureLevel,
-            MemberLocator locator,
-            AtomicLong seenIndex,
-            PartitionListener listener) {
+            PartitionRead start, Rpc rpc, MemberLocator locator, AtomicLong seenIndex, PartitionListener listener) {
+
         this.streamId = start.streamId();
         this.partitions = (BitSet) start.partitions().clone();
         this.position = start.after();
         this.rpc = rpc;
-        this.featureLevel = featureLevel;
+
         this.locator = locator;
         this.seenIndex = seenIndex;
         this.listener = listener;
@@ -206,7 +199,7 @@ final class PartitionFeedClient implements PartitionFeed {
         Futures.onCompletion(
                 rpc.call(
                         member,
-                        FeedProtocol.selectEntryMethods(featureLevel.get()).readPartitions(),
+                        FeedProtocol.READ_PARTITIONS,
                         new PartitionRead(streamId, partitions, position),
                         readTimeout),
                 (batch, failure) -> {

@@ -17,7 +17,7 @@ final class RecentEntries {
     /** The decoded objects of an operation, and the index change that shares its array. */
     private static final int OPERATION_OVERHEAD_BYTES = 256;
 
-    /** {@code size} counts a repeated row once, as the heap holds it. A batch of feature level 1 has {@code expandedSize}. */
+    /** {@code size} counts a repeated row once, as the heap holds it. {@code expandedSize} counts it per bucket. */
     record CachedEntry(FeedEntry entry, int size, int expandedSize, long addedAtNanos) {
         static CachedEntry create(FeedEntry entry, long nowNanos) {
             int overheadBytes = OPERATION_OVERHEAD_BYTES * entry.operations().size();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.FakeMetadata;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.RowDictionary;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -28,7 +27,7 @@ class RowCompressionTest {
     private static final String BUCKET = "orders[1]";
     private static final int TRAINING_ROW_COUNT = 1000;
 
-    private final FakeMetadata metadata = createMetadata(FeatureLevel.LEVEL_3);
+    private final FakeMetadata metadata = createMetadata();
     private final RowCompressor compressor = createCompressor(Runnable::run);
     private final RowDecompressor decompressor = new RowDecompressor(STREAM_ID, metadata);
 
@@ -115,20 +114,13 @@ class RowCompressionTest {
     }
 
     @Test
-    void leavesLookupRowsAndAllRowsBelowLevel3Plain() {
+    void leavesLookupRowsPlain() {
         Bytes plain = Bytes.fromUtf8("a".repeat(1000));
-        FakeMetadata earlier = createMetadata(FeatureLevel.LEVEL_2);
-        var earlierCompressor = new RowCompressor(STREAM_ID, earlier, Runnable::run);
-        writeRows(earlierCompressor, "orders");
 
         assertThat(compressor.compressRow(Buckets.LOOKUP_PREFIX + "crews", "crews", plain))
                 .isSameAs(plain);
-        assertThat(earlierCompressor.compressRow(BUCKET, "orders", plain)).isSameAs(plain);
-        assertThat(earlier.getView().list(RowDictionary.TABLE)).isEmpty();
 
-        earlier.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_3));
-        assertThat(earlierCompressor.compressRow(BUCKET, "orders", plain).length())
-                .isLessThan(100);
+        assertThat(compressor.compressRow(BUCKET, "orders", plain).length()).isLessThan(100);
     }
 
     @Test
@@ -224,8 +216,8 @@ class RowCompressionTest {
         return new Operation(bucket, 1, Operation.Kind.PUT, 0, Bytes.EMPTY, row);
     }
 
-    private static FakeMetadata createMetadata(FeatureLevel level) {
-        var created = new FakeMetadata(level);
+    private static FakeMetadata createMetadata() {
+        var created = new FakeMetadata();
         created.update((metadataView, changes) -> changes.put(
                 StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
         return created;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
@@ -37,8 +36,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
@@ -46,14 +43,12 @@ class FeedTest {
     private static final StreamId STREAM = new StreamId(7);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    private volatile FeatureLevel featureLevel = FeatureLevel.LEVEL_2;
     private final List<FakeMember> members = List.of(new FakeMember("a"), new FakeMember("b"));
     private final Rpc clientRpc = Rpc.start(RpcSettings.forLoopback(0));
     private final List<Address> failedAddresses = new CopyOnWriteArrayList<>();
     private final FeedClient client = new FeedClient(
             new NodeId("client"),
             clientRpc,
-            () -> featureLevel,
             id -> listAddresses(),
             failedAddresses::contains,
             new SimpleMeterRegistry(),
@@ -306,19 +301,6 @@ class FeedTest {
     }
 
     @Test
-    void decodesMemberStateOfEarlierRelease() {
-        Bytes encoded = new BinaryWriter()
-                .writeBoolean(true)
-                .writeBoolean(true)
-                .writeVarLong(7)
-                .toBytes();
-
-        assertThat(FeedProtocol.MemberState.readFrom(new BinaryReader(encoded)))
-                .isEqualTo(
-                        new FeedProtocol.MemberState(new FeedProtocol.MemberRole(true, true), 7, VoterHistory.UNKNOWN));
-    }
-
-    @Test
     void reportsStorageProgressToEveryMember() {
         var progress = new StorageProgress(5, 7, BitSet.valueOf(new long[] {6}));
         client.reportProgress(STREAM, progress);
@@ -358,10 +340,8 @@ class FeedTest {
         waitForEvents("gap 1", "subscribed [x] 1", "x 2", "x 3");
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 3", "2, 1"})
-    void sendsRowOfSeveralBucketsOnceFromFeatureLevelTwo(int level, int expectedCopyCount) {
-        featureLevel = new FeatureLevel(level);
+    @Test
+    void sendsRowOfSeveralBucketsOnce() {
         commitEntry(StreamState.STREAMING, "y");
         subscribeBucket("x");
         subscribePartitionOf("x", new LogPosition(1, 1));
@@ -383,7 +363,7 @@ class FeedTest {
                     assertThat(received.operations().stream()
                                     .map(operation -> operation.data().offset())
                                     .distinct())
-                            .hasSize(expectedCopyCount);
+                            .hasSize(1);
                 });
     }
 
@@ -394,7 +374,6 @@ class FeedTest {
         var localClient = new FeedClient(
                 leader,
                 member.rpc,
-                () -> featureLevel,
                 id -> List.of(member.rpc.getAddress()),
                 failedAddresses::contains,
                 new SimpleMeterRegistry(),
@@ -507,8 +486,8 @@ class FeedTest {
         volatile NodeId ownLeader;
 
         FakeMember(String name) {
-            publisher = new FeedServer(new NodeId(name), rpc, () -> featureLevel, id -> voterHistory, () -> 0, meters)
-                    .addStream(STREAM, this);
+            publisher =
+                    new FeedServer(new NodeId(name), rpc, id -> voterHistory, () -> 0, meters).addStream(STREAM, this);
         }
 
         void appendEntry(StreamState state, String bucket) {
