@@ -91,6 +91,7 @@ final class PinnedSession implements AutoCloseable {
         try {
             RawBsonDocument reply = pin.runPinned(readPreference -> sockets.runCommand(
                     addTimeLimit(command),
+                    commandDatabase.equals(database) ? () -> addTimeLimit(RouterSockets.createProbe()) : null,
                     attempted -> sendCommand(commandDatabase, attempted, readPreference),
                     pin::isConnectionAccepted,
                     () -> recovery.recordChangedRoute(client)));

@@ -98,6 +98,11 @@ final class ReconnectionDetector {
         return currentProcessIds.getOrDefault(server, processId).equals(processId);
     }
 
+    /** Returns whether the monitors know {@code server} as one whose hello identifies no database. Does not block. */
+    boolean isRouter(ServerAddress server) {
+        return BsonNull.VALUE.equals(currentProcessIds.get(server));
+    }
+
     /** Returns BSON null for a router, such as Azure DocumentDB, because its process does not identify a database. */
     static BsonValue readProcessId(BsonDocument hello) {
         return !new BsonString("isdbgrid").equals(hello.get("msg"))

@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import com.mongodb.ServerAddress;
 import com.mongodb.connection.ConnectionId;
 import com.mongodb.event.ConnectionCheckedOutEvent;
 import com.mongodb.event.ConnectionClosedEvent;
@@ -8,9 +9,11 @@ import com.mongodb.event.ConnectionPoolListener;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonNull;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Sends commands only through pooled sockets that lead to the process which the monitors know at their address. After a change
  * of a DNS entry or proxy, old and new sockets lead to different servers. The driver cannot address one socket, but it
  * checks the socket out on the calling thread before it encodes the command. At that point, the command for an unidentified
- * socket is replaced with hello. Thread-safe.
+ * socket is replaced with hello, or with the probe of {@link RouterSockets}. Thread-safe.
  */
 final class SocketInspector implements ConnectionPoolListener {
     /** Another thread can take the socket that an attempt has identified. This is the driver's default size of a pool. */
@@ -30,19 +33,40 @@ final class SocketInspector implements ConnectionPoolListener {
 
     private static final class Attempt {
         final BsonDocument command = new BsonDocument();
+        final @Nullable Supplier<BsonDocument> sentinelProbe;
         final BooleanSupplier acceptsConnection;
 
-        /** The socket that received hello instead of the command. */
+        /** The socket that received a probe instead of the command. */
         @Nullable
         ConnectionId probedSocket;
 
-        Attempt(BsonDocument original, BooleanSupplier acceptsConnection) {
+        /** Present if that probe reads the sentinel. */
+        OptionalLong requiredCounter = OptionalLong.empty();
+
+        /** The router that received the command, and the connection generation in which it did. */
+        @Nullable
+        ServerAddress router;
+
+        long generation;
+
+        Attempt(
+                BsonDocument original,
+                @Nullable Supplier<BsonDocument> sentinelProbe,
+                BooleanSupplier acceptsConnection) {
             command.putAll(original);
+            this.sentinelProbe = sentinelProbe;
             this.acceptsConnection = acceptsConnection;
+        }
+
+        void replaceCommand(ConnectionId socket, BsonDocument probe) {
+            probedSocket = socket;
+            command.clear();
+            command.putAll(probe);
         }
     }
 
     private final ReconnectionDetector reconnections;
+    private final RouterSockets routerSockets = new RouterSockets();
 
     /** By the driver's number of each open socket, which is unique across clients. BSON null means unidentified. */
     private final Map<Long, BsonValue> processIds = new ConcurrentHashMap<>();
@@ -54,14 +78,19 @@ final class SocketInspector implements ConnectionPoolListener {
         this.reconnections = reconnections;
     }
 
-    /** If the socket leads to another process, runs {@code onMismatch} and fails without sending {@code command}. */
+    /**
+     * If the socket leads to another process or database, runs {@code onMismatch} and fails without sending {@code command}.
+     *
+     * @param sentinelProbe creates the probe of {@link RouterSockets}; null if {@code command} is not for the sentinel's database
+     */
     RawBsonDocument runCommand(
             BsonDocument command,
+            @Nullable Supplier<BsonDocument> sentinelProbe,
             Function<BsonDocument, RawBsonDocument> sendCommand,
             BooleanSupplier acceptsConnection,
             Runnable onMismatch) {
         for (int count = 0; count < MAX_ATTEMPT_COUNT; count++) {
-            var attempt = new Attempt(command, acceptsConnection);
+            var attempt = new Attempt(command, sentinelProbe, acceptsConnection);
             RawBsonDocument reply;
             currentAttempt.set(attempt);
             try {
@@ -71,15 +100,16 @@ final class SocketInspector implements ConnectionPoolListener {
             }
             ConnectionId socket = attempt.probedSocket;
             if (socket == null) {
+                if (attempt.router != null) {
+                    routerSockets.observeReply(attempt.router, attempt.generation, command, reply);
+                }
                 return reply;
             }
-            BsonValue processId = ReconnectionDetector.readProcessId(reply);
-            processIds.replace(socket.getLocalValue(), processId);
-            if (!reconnections.isCurrentProcess(socket.getServerId().getAddress(), processId)) {
+            if (!acceptProbe(socket, attempt.requiredCounter, reply)) {
                 onMismatch.run();
                 throw new SourceException(
                         SourceError.SOURCE_UNAVAILABLE,
-                        "The sockets to server=%s lead to different processes, so this node reconnects."
+                        "The sockets to server=%s lead to different servers or databases, so this node reconnects."
                                 .formatted(socket.getServerId().getAddress()),
                         "if this recurs, make each host of source.uri lead to one server.");
             }
@@ -89,6 +119,15 @@ final class SocketInspector implements ConnectionPoolListener {
                 "The command=%s got a new socket in each of attemptCount=%d attempts."
                         .formatted(command.getFirstKey(), MAX_ATTEMPT_COUNT),
                 "raise maxLifeTimeMS and maxIdleTimeMS in source.uri.");
+    }
+
+    private boolean acceptProbe(ConnectionId socket, OptionalLong requiredCounter, RawBsonDocument reply) {
+        if (requiredCounter.isPresent()) {
+            return routerSockets.acceptProbe(socket, requiredCounter.getAsLong(), reply);
+        }
+        BsonValue processId = ReconnectionDetector.readProcessId(reply);
+        processIds.replace(socket.getLocalValue(), processId);
+        return reconnections.isCurrentProcess(socket.getServerId().getAddress(), processId);
     }
 
     @Override
@@ -105,16 +144,22 @@ final class SocketInspector implements ConnectionPoolListener {
         }
         ConnectionId socket = event.getConnectionId();
         BsonValue processId = processIds.getOrDefault(socket.getLocalValue(), BsonNull.VALUE);
-        if (!reconnections.isCurrentProcess(socket.getServerId().getAddress(), processId)
-                || !attempt.acceptsConnection.getAsBoolean()) {
-            attempt.probedSocket = socket;
-            attempt.command.clear();
-            attempt.command.put("hello", new BsonInt32(1));
+        ServerAddress server = socket.getServerId().getAddress();
+        if (!reconnections.isCurrentProcess(server, processId) || !attempt.acceptsConnection.getAsBoolean()) {
+            attempt.replaceCommand(socket, new BsonDocument("hello", new BsonInt32(1)));
+        } else if (attempt.sentinelProbe != null && reconnections.isRouter(server)) {
+            attempt.router = server;
+            attempt.generation = reconnections.getGeneration();
+            attempt.requiredCounter = routerSockets.findRequiredCounter(socket, attempt.generation);
+            if (attempt.requiredCounter.isPresent()) {
+                attempt.replaceCommand(socket, attempt.sentinelProbe.get());
+            }
         }
     }
 
     @Override
     public void connectionClosed(ConnectionClosedEvent event) {
         processIds.remove(event.getConnectionId().getLocalValue());
+        routerSockets.removeSocket(event.getConnectionId());
     }
 }
