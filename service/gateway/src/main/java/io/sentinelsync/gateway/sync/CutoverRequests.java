@@ -101,7 +101,7 @@ final class CutoverRequests {
                     .takeWhile(entry -> entry.getValue() <= sequence)
                     .map(Map.Entry::getKey)
                     .toList()
-                    .forEach(session -> session.onCutoverCommitted(request.checkpointId()));
+                    .forEach(session -> session.onCutoverCommitted(view, request.checkpointId()));
         }
     }
 

@@ -39,17 +39,12 @@ public final class Session {
     private final SessionOutput output;
     private final BucketSelection selection;
     private final OriginMarkers markers;
+    private final SessionCutover cutover;
     private final boolean reportsDataBuckets;
     private SessionState state = SessionState.CONNECTING;
     private @Nullable StreamView view;
     /** The revision of {@link #view} against which the token was checked. */
     private int authorizedRevision = NO_REVISION;
-    /** The view whose stream has yet to commit a cutover request for this session. */
-    private @Nullable StreamView awaitedView;
-    /** The view to which this session may move, because its stream has committed that request. */
-    private @Nullable StreamView nextView;
-    /** Set if the client can hold another stream's data or answer, so that even {@link #view} needs a cutover request. */
-    private boolean needsInitialCutover;
     /** Set if the user was routed to another stream since {@link #view} last served this session. */
     private boolean wasMisrouted;
 
@@ -89,6 +84,7 @@ public final class Session {
         this.user = user;
         this.userKey = user.computeUserKey();
         this.markers = new OriginMarkers(request.positions());
+        this.cutover = new SessionCutover(this, actor.getRouter().getCutoverRequests());
         this.reportsDataBuckets = !request.positions().keySet().stream().allMatch(OriginMarkers::isMarker);
         this.weight = request.computeWeight();
         this.requestBytes = request.estimateRetainedBytes();
@@ -195,7 +191,9 @@ public final class Session {
         if (state == SessionState.CONNECTING) {
             state = SessionState.WAITING_FOR_CHECKPOINT;
             minimumCheckpointId = firstCheckpointId;
-            needsInitialCutover = needsCutover;
+            if (needsCutover) {
+                cutover.withholdOwnView();
+            }
             initializeWriteCheckpoint(firstView);
             switchView(firstView);
             actor.getScheduler().scheduleSession(this);
@@ -221,16 +219,15 @@ public final class Session {
         return checkpointId >= firstWriteCheckpointId;
     }
 
-    /** Reports that the stream of {@link #awaitedView} has committed this session's cutover request at {@code checkpointId}. */
-    void onCutoverCommitted(long checkpointId) {
-        nextView = awaitedView;
-        setAwaitedView(null);
+    /** Reports that the stream of {@code awaitedView} has committed this session's cutover request at {@code checkpointId}. */
+    void onCutoverCommitted(StreamView awaitedView, long checkpointId) {
+        cutover.markCommitted(awaitedView);
         if (firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID) {
             firstWriteCheckpointId = checkpointId;
             requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
         }
-        if (nextView == view && answeredCheckpointId == 0 && !needsInitialCutover) {
-            requireNonNull(view).schedulePaced(this);
+        if (awaitedView == view && answeredCheckpointId == 0 && !cutover.isOwnViewWithheld()) {
+            awaitedView.schedulePaced(this);
         } else {
             actor.getScheduler().scheduleSession(this);
         }
@@ -364,40 +361,23 @@ public final class Session {
 
     /** Moves to {@code routedView} if its stream has committed the cutover request, and returns whether the session is on it. */
     private boolean followRouting(StreamView routedView) {
+        boolean isCommitted = cutover.acceptCommit(routedView);
         if (routedView != view) {
             abandonTransfer();
-            if (routedView == nextView) {
+            if (isCommitted) {
                 switchView(routedView);
             }
         } else if (wasMisrouted) {
             wasMisrouted = false;
             if (actor.getRouter().mayHaveBypassed(this, routedView)) {
                 abandonTransfer();
-                needsInitialCutover = true;
                 // An earlier cutover request can precede the answer.
-                nextView = null;
-                setAwaitedView(null);
+                cutover.withholdOwnView();
             }
         }
-        needsInitialCutover &= routedView != nextView;
-        nextView = null;
-        boolean isServed = routedView == view && !needsInitialCutover;
-        setAwaitedView(!isServed || firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID ? routedView : null);
+        boolean isServed = routedView == view && !cutover.isOwnViewWithheld();
+        cutover.awaitRequest(!isServed || firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID ? routedView : null);
         return isServed;
-    }
-
-    private void setAwaitedView(@Nullable StreamView newView) {
-        if (newView == awaitedView) {
-            return;
-        }
-        CutoverRequests cutoverRequests = actor.getRouter().getCutoverRequests();
-        if (awaitedView != null) {
-            cutoverRequests.removeWaiter(awaitedView, this);
-        }
-        awaitedView = newView;
-        if (newView != null) {
-            cutoverRequests.addWaiter(newView, this);
-        }
     }
 
     /**
@@ -558,7 +538,7 @@ public final class Session {
             state = SessionState.CLOSED;
             transfer = null;
             selection.releaseBuckets(this);
-            setAwaitedView(null);
+            cutover.awaitRequest(null);
             switchView(null);
             resizeReservation(0);
             actor.removeSession(this);
