@@ -5,5 +5,7 @@
   <logger name="org.apache.ratis" level="WARN"/>
   <!-- Clusters in one JVM have the same JMX names. -->
   <logger name="org.apache.ratis.util.JmxRegister" level="OFF"/>
+  <!-- The seeded simulations inject millions of faults, and a seed reproduces a run without its log. -->
+  <logger name="io.sentinelsync.ingest" level="ERROR"/>
   <root level="INFO"><appender-ref ref="console"/></root>
 </configuration>

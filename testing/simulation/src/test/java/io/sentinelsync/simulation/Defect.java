@@ -5,6 +5,9 @@ enum Defect {
     NONE,
     REQUEST_JOINS_BUMP_IN_FLIGHT,
     ANSWER_ON_ACKNOWLEDGEMENT,
+    ANSWER_WITHOUT_CATALOG_CHECK,
+    CHECK_IGNORES_REFERENCE_KEYS,
+    UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS,
     TOKEN_SAVED_BEFORE_EVENTS,
     EVENT_APPLIED_TWICE,
     MISSING_REMOVE,
@@ -27,6 +30,12 @@ enum Defect {
 
     boolean needsRulesChanges() {
         return this == WORKER_KEEPS_FIRST_RULES || this == RULES_CHANGE_HAS_NO_SCOPE || this == SPOOL_KEEPS_FIRST_RULES;
+    }
+
+    boolean needsUnreportedChanges() {
+        return this == ANSWER_WITHOUT_CATALOG_CHECK
+                || this == CHECK_IGNORES_REFERENCE_KEYS
+                || this == UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS;
     }
 
     boolean needsSpools() {

@@ -189,6 +189,10 @@ final class ModelSource {
 
     boolean reportsIdentities = true;
     boolean hasSilentChanges = true;
+
+    /** Whether a catalog check reports that every reference key exists. */
+    boolean hidesMissingKeys;
+
     SourceException postImageTimeout;
     int maxReadLagCommits;
     double splitLossProbability;
@@ -218,6 +222,11 @@ final class ModelSource {
     /** Returns one of the last {@code maxDistance + 1} commits. */
     Commit drawRecentCommit(int maxDistance) {
         return log.get(Math.max(0, log.size() - 1 - loop.getRandom().nextInt(maxDistance + 1)));
+    }
+
+    /** Returns the time from which no lagging server lacks {@code commit}, or that of the last commit if one still can. */
+    long findReplicationNanos(Commit commit) {
+        return log.get(Math.min(log.size() - 1, commit.logIndex + maxReadLagCommits)).nanos;
     }
 
     List<Commit> findSentinelWrites(long counter) {
@@ -406,7 +415,9 @@ final class ModelSource {
                 new CollectionListing(
                         state.sentinel, listCollections(state, filter), hasSilentChanges, postImageTimeout),
                 Set.copyOf(Maps.filterEntries(
-                                keys, key -> state.findDocument(key.getKey(), KEYS.indexOf(key.getValue())) == null)
+                                keys,
+                                key -> !hidesMissingKeys
+                                        && state.findDocument(key.getKey(), KEYS.indexOf(key.getValue())) == null)
                         .keySet()));
     }
 

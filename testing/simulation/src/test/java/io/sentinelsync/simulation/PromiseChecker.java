@@ -7,6 +7,8 @@ import com.google.common.collect.Sets;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.simulation.ModelSource.Commit;
+import io.sentinelsync.simulation.UnreportedChanges.DocumentId;
+import io.sentinelsync.simulation.UnreportedChanges.StaleVersion;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.Operation;
@@ -15,6 +17,7 @@ import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +27,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Checks what a stream's feed carries against the source's true history. It uses none of the replicator's logic. */
 final class PromiseChecker {
@@ -41,6 +47,10 @@ final class PromiseChecker {
         static RowId fromOperation(Operation operation) {
             RowKey key = RowKey.decode(operation.rowKey());
             return new RowId(operation.bucket(), key.table(), key.id());
+        }
+
+        DocumentId getDocumentId() {
+            return new DocumentId(collection, Integer.parseInt(id));
         }
     }
 
@@ -61,8 +71,10 @@ final class PromiseChecker {
     private final Map<Long, Long> sequenceByRequest = new HashMap<>();
     private final Set<Long> unansweredRequests = new HashSet<>();
 
-    /** Collections changed without events. No stream can be right about them until polling finds the change. */
-    private final Set<String> exemptCollections = new HashSet<>();
+    private final UnreportedChanges unreportedChanges;
+
+    /** For each checkpoint that differs from the source, the stale version with the oldest change that it needs as an excuse. */
+    private final NavigableMap<Long, StaleVersion> staleCheckpoints = new TreeMap<>();
 
     private StreamHead head = StreamHead.INITIAL;
     private long resnapshotCount;
@@ -75,6 +87,7 @@ final class PromiseChecker {
         this.revisions = revisions;
         rules = revisions.get(0);
         this.source = source;
+        unreportedChanges = new UnreportedChanges(source);
     }
 
     void recordRequest(long nonce) {
@@ -86,8 +99,9 @@ final class PromiseChecker {
         return !unansweredRequests.contains(nonce);
     }
 
+    /** Records that the source's last commit changed {@code collection} without events. See {@link UnreportedChanges}. */
     void exemptCollection(String collection) {
-        exemptCollections.add(collection);
+        unreportedChanges.recordChange(source.getLastCommit(), collection);
     }
 
     /** Returns whether every request is answered and clients have the source's current documents, with no exemption. */
@@ -98,7 +112,7 @@ final class PromiseChecker {
                 && publishedRows.equals(computeRows(source.getLastCommit()));
     }
 
-    /** Called long after the last write, when no collection is exempt from P2 any more. */
+    /** Called long after the last write, when no document is exempt from P2 any more. */
     void checkFinalRows() {
         var difference = Maps.difference(computeRows(source.getLastCommit()), publishedRows);
         checkCondition(
@@ -158,6 +172,18 @@ final class PromiseChecker {
                     Iterables.getLast(covering.getValue()).sequence > writeSequence,
                     () -> "P3: the answer checkpointId=%d precedes the write with sequence=%d"
                             .formatted(checkpointId, writeSequence));
+            staleCheckpoints
+                    .tailMap(checkpointId)
+                    .forEach((staleId, stale) -> checkCondition(
+                            stale.change().sequence > writeSequence,
+                            () ->
+                                    "P3: the answer checkpointId=%d to a request after sequence=%d lacks the unreported change of %s with sequence=%d"
+                                            .formatted(
+                                                    staleId,
+                                                    writeSequence,
+                                                    stale.document(),
+                                                    stale.change().sequence)));
+            unreportedChanges.endExemptions(writeSequence, Set.of());
             unansweredRequests.remove(nonce);
         }
     }
@@ -171,7 +197,7 @@ final class PromiseChecker {
     /** Also holds during snapshots, where writes may be merged. Only a restore from backup brings a version back, and only other rules repeat one. */
     private void checkVersionOrder(Operation operation, int revision) {
         RowId row = RowId.fromOperation(operation);
-        if (operation.kind() == Operation.Kind.PUT && !isExempt(row) && !source.wasRestored()) {
+        if (operation.kind() == Operation.Kind.PUT && !source.wasRestored()) {
             long version = Long.parseLong(operation.data().toUtf8());
             LoggedVersion previous = loggedVersions.put(row, new LoggedVersion(version, revision));
             checkCondition(
@@ -205,6 +231,34 @@ final class PromiseChecker {
             throw new Violation(problem);
         }
         checkpoints.put(checkpointId, fittingWrites);
+        recordStaleVersions(checkpointId, fittingWrites.get(0));
+    }
+
+    /** Equal rows can fit several versions of a document. Later checkpoints may show any version from the oldest of them on. */
+    private void recordStaleVersions(long checkpointId, Commit commit) {
+        Set<StaleVersion> retainedVersions = new HashSet<>();
+        unreportedChanges.listAllowedVersions(commit).asMap().forEach((document, versions) -> {
+            List<StaleVersion> shown =
+                    versions.stream().filter(this::isPublished).toList();
+            versions.stream().dropWhile(version -> !shown.contains(version)).forEach(retainedVersions::add);
+            if (!isPublished(document, commit.findDocument(document.collection(), document.id()))) {
+                staleCheckpoints.merge(
+                        checkpointId,
+                        Iterables.getLast(shown),
+                        BinaryOperator.minBy(Comparator.comparingLong(version -> version.change().sequence)));
+            }
+        });
+        unreportedChanges.endExemptions(commit.sequence, retainedVersions);
+    }
+
+    private boolean isPublished(StaleVersion stale) {
+        return isPublished(stale.document(), stale.findVersion());
+    }
+
+    private boolean isPublished(DocumentId document, ModelDocument version) {
+        return computeRows(document.collection(), version)
+                .equals(Maps.filterKeys(
+                        publishedRows, row -> row.getDocumentId().equals(document)));
     }
 
     private String findProblem(Commit previous, Commit commit, List<RowChange> changes) {
@@ -216,15 +270,24 @@ final class PromiseChecker {
                 }
                 Lists.reverse(computeChanges(write)).forEach(expectedChanges::addFirst);
             }
-            expectedChanges.removeIf(change -> isExempt(change.row()));
-            if (!changes.equals(List.copyOf(expectedChanges))) {
+            Set<DocumentId> rescannedDocuments = unreportedChanges.listDocuments(commit);
+            Predicate<RowChange> isExempt =
+                    change -> rescannedDocuments.contains(change.row().getDocumentId());
+            expectedChanges.removeIf(isExempt);
+            List<RowChange> loggedChanges =
+                    changes.stream().filter(isExempt.negate()).toList();
+            if (!loggedChanges.equals(List.copyOf(expectedChanges))) {
                 return "P1: the source made the changes %s, but the stream logged %s"
-                        .formatted(expectedChanges, changes);
+                        .formatted(expectedChanges, loggedChanges);
             }
         }
+        Set<DocumentId> staleDocuments = unreportedChanges.listAllowedVersions(commit).values().stream()
+                .filter(this::isPublished)
+                .map(StaleVersion::document)
+                .collect(Collectors.toSet());
+        Predicate<RowId> isCurrent = row -> staleDocuments.isEmpty() || !staleDocuments.contains(row.getDocumentId());
         var difference = Maps.difference(
-                Maps.filterKeys(computeRows(commit), row -> !isExempt(row)),
-                Maps.filterKeys(publishedRows, row -> !isExempt(row)));
+                Maps.filterKeys(computeRows(commit), isCurrent::test), Maps.filterKeys(publishedRows, isCurrent::test));
         return difference.areEqual() ? null : "P2: the source (left) and the checkpoint (right) are " + difference;
     }
 
@@ -237,9 +300,7 @@ final class PromiseChecker {
             String version =
                     operation.kind() == Operation.Kind.PUT ? operation.data().toUtf8() : null;
             publishedRows.compute(row, (unused, oldVersion) -> version);
-            if (!isExempt(row)) {
-                changes.add(new RowChange(row, version));
-            }
+            changes.add(new RowChange(row, version));
         }
         return changes;
     }
@@ -274,10 +335,6 @@ final class PromiseChecker {
             }
         }
         return rows;
-    }
-
-    private boolean isExempt(RowId row) {
-        return exemptCollections.contains(row.collection());
     }
 
     private static void checkCondition(boolean condition, Supplier<String> message) {

@@ -35,6 +35,7 @@ final class RandomScenario {
     /** Without such faults, any re-snapshot is a violation. */
     private final boolean losesHistory;
 
+    private UnreportedChangeFaults unreportedChanges;
     private boolean isActive = true;
 
     RandomScenario(long seed, Defect defect, boolean hasSpools) {
@@ -52,6 +53,19 @@ final class RandomScenario {
     /** Makes the run also change rules in place, often while an earlier change is in progress. */
     RandomScenario withRulesChanges() {
         repeatWhileActive(loop.drawElement(List.of(1000, 4000)), this::changeRules);
+        return this;
+    }
+
+    /** Makes the run also drop, rename and replace collections without events, close to requests. */
+    RandomScenario withUnreportedChanges() {
+        unreportedChanges = new UnreportedChangeFaults(simulation, COLLECTIONS, DOCUMENTS_PER_COLLECTION);
+        repeatWhileActive(loop.drawElement(List.of(1000, 3000)), unreportedChanges::injectFault);
+        return this;
+    }
+
+    RandomScenario withRenamesAfterOut() {
+        withUnreportedChanges();
+        repeatWhileActive(1000, unreportedChanges::injectRenameAfterOut);
         return this;
     }
 
@@ -91,6 +105,11 @@ final class RandomScenario {
         }
         loop.runFor(FAULT_PHASE);
         stopFaultsAndConverge();
+        if (unreportedChanges != null) {
+            // A request makes a stream check the source at once. It must also find a change without one.
+            unreportedChanges.injectChange();
+            simulation.awaitConvergenceWithoutRequest();
+        }
         if (seed % (simulation.spools.isEmpty() ? SEEDS_PER_IDLE_RUN : SEEDS_PER_IDLE_RUN_WITH_SPOOLS) == 0) {
             runIdleHours();
         }
@@ -99,13 +118,14 @@ final class RandomScenario {
 
     private void stopFaultsAndConverge() {
         isActive = false;
+        Optional.ofNullable(unreportedChanges).ifPresent(UnreportedChangeFaults::cancelSteps);
         simulation.messageFaultProbability = 0;
         long stoppedAtNanos = loop.getNanos();
         simulation.awaitConvergence();
         assertThat(Duration.ofNanos(loop.getNanos() - stoppedAtNanos))
                 .as("recovery time")
                 .isLessThan(MAX_RECOVERY_TIME);
-        if (!losesHistory) {
+        if (!losesHistory && unreportedChanges == null) {
             assertThat(countResnapshots()).as("re-snapshots without a cause").isZero();
         }
     }

@@ -8,21 +8,27 @@ import io.sentinelsync.stream.StreamHead;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reproduce a failure with {@code -Dsimulation.firstSeed=SEED -Dsimulation.seedCount=1}. */
 class RandomSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
     private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000);
     private static final int SEEDS_PER_DEFECT = 200;
+    private static final int RENAME_SEED_COUNT = 400;
 
     private static final Map<Defect, String> VIOLATED_PROMISES = ImmutableMap.<Defect, String>builder()
             .put(Defect.REQUEST_JOINS_BUMP_IN_FLIGHT, "P3: the answer .* precedes the write .*")
             .put(Defect.ANSWER_ON_ACKNOWLEDGEMENT, "P3: .* before the stream has reached it")
+            .put(Defect.ANSWER_WITHOUT_CATALOG_CHECK, "P3: .* lacks the unreported change .*")
+            .put(Defect.CHECK_IGNORES_REFERENCE_KEYS, "P3: .* lacks the unreported change .*")
+            .put(Defect.UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS, "P2: .*")
             .put(Defect.TOKEN_SAVED_BEFORE_EVENTS, "P[12]: .*")
             .put(Defect.EVENT_APPLIED_TWICE, "P1: .*")
             .put(Defect.MISSING_REMOVE, "P[12]: .*")
@@ -43,19 +49,33 @@ class RandomSimulationTest {
     @ParameterizedTest(name = "hasSpools={0}")
     @ValueSource(booleans = {false, true})
     void keepsPromisesUnderRandomFaults(boolean hasSpools) {
-        runSeeds(SEED_COUNT, hasSpools, false);
+        runSeeds(SEED_COUNT, hasSpools, UnaryOperator.identity());
     }
 
     @ParameterizedTest(name = "hasSpools={0}")
     @ValueSource(booleans = {false, true})
     void keepsPromisesWhileRulesChangeInPlace(boolean hasSpools) {
-        runSeeds(Math.max(1, SEED_COUNT / 4), hasSpools, true);
+        runSeeds(Math.max(1, SEED_COUNT / 4), hasSpools, RandomScenario::withRulesChanges);
     }
 
-    private static void runSeeds(long seedCount, boolean hasSpools, boolean changesRules) {
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesWhileCollectionsChangeWithoutEvents(boolean hasSpools) {
+        runSeeds(Math.max(1, SEED_COUNT / (hasSpools ? 20 : 5)), hasSpools, RandomScenario::withUnreportedChanges);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An update of the new collection excuses the missing key; see journal/bug-rename-after-out.md",
+            withExceptions = AssertionError.class)
+    void keepsPromisesWhileRenamesFollowOut() {
+        runSeeds(RENAME_SEED_COUNT, false, RandomScenario::withRenamesAfterOut);
+    }
+
+    private static void runSeeds(long seedCount, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
         List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
-                .mapToObj(seed -> runSeed(seed, Defect.NONE, hasSpools, changesRules))
+                .mapToObj(seed -> runSeed(seed, Defect.NONE, hasSpools, variant))
                 .flatMap(Optional::stream)
                 .toList();
 
@@ -75,7 +95,7 @@ class RandomSimulationTest {
             names = {"NONE", "REOPEN_IS_NOT_REPORTED", "WORKER_REUSES_EARLIER_READ"})
     void findsIntroducedDefect(Defect defect) {
         Optional<Failure> failure = LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
-                .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools(), defect.needsRulesChanges()))
+                .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools(), selectVariant(defect)))
                 .flatMap(Optional::stream)
                 // With some seeds, a stale spool only causes a re-snapshot, which the scenario rejects too. The checker
                 // must also find the wrong rows.
@@ -103,9 +123,17 @@ class RandomSimulationTest {
                 .head();
     }
 
-    private static Optional<Failure> runSeed(long seed, Defect defect, boolean hasSpools, boolean changesRules) {
+    private static UnaryOperator<RandomScenario> selectVariant(Defect defect) {
+        if (defect.needsRulesChanges()) {
+            return RandomScenario::withRulesChanges;
+        }
+        return defect.needsUnreportedChanges() ? RandomScenario::withUnreportedChanges : UnaryOperator.identity();
+    }
+
+    private static Optional<Failure> runSeed(
+            long seed, Defect defect, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
         var scenario = new RandomScenario(seed, defect, hasSpools);
-        return Optional.ofNullable(catchThrowable((changesRules ? scenario.withRulesChanges() : scenario)::runScenario))
+        return Optional.ofNullable(catchThrowable(variant.apply(scenario)::runScenario))
                 .map(cause -> new Failure(seed, cause));
     }
 }

@@ -8,14 +8,18 @@ import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.replicator.scan.WorkerLimits;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The streams of one rule set and two sentinel writers, on a model source, in virtual time. */
 final class Simulation {
@@ -60,6 +64,13 @@ final class Simulation {
         this.defect = defect;
         loop = new EventLoop(seed);
         source = new ModelSource(loop);
+        source.hasSilentChanges = defect != Defect.ANSWER_WITHOUT_CATALOG_CHECK;
+        source.hidesMissingKeys = defect == Defect.CHECK_IGNORES_REFERENCE_KEYS;
+        if (defect == Defect.UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS) {
+            source.beforeProbe = () -> {
+                throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
+            };
+        }
         metadata = new ModelMetadata(loop);
         writers.add(new ModelSentinelWriter(this));
         writers.add(new ModelSentinelWriter(this));
@@ -118,15 +129,19 @@ final class Simulation {
 
     /** Renames {@code collection} over {@code target}, or drops it if {@code target} is null, with no event. */
     void moveCollectionSilently(String collection, String target) {
-        source.moveCollection(collection, target, false);
-        for (ModelStream stream : streams) {
-            stream.checker.exemptCollection(collection);
-            stream.checker.exemptCollection(target);
+        if (source.getLastCommit().collections.containsKey(collection)) {
+            source.moveCollection(collection, target, false);
+            Stream.of(collection, target).filter(Objects::nonNull).distinct().forEach(this::exemptCollection);
         }
     }
 
     void truncateCollection(String collection) {
         source.truncateCollection(collection);
+        exemptCollection(collection);
+    }
+
+    /** Tells every stream's checker that the source's last commit changed {@code collection} without events. */
+    void exemptCollection(String collection) {
         streams.forEach(stream -> stream.checker.exemptCollection(collection));
     }
 
@@ -139,6 +154,10 @@ final class Simulation {
     /** Runs until every stream has answered every request, a new one included, and equals the source. */
     void awaitConvergence() {
         streams.forEach(ModelStream::requestCheckpoint);
+        awaitConvergenceWithoutRequest();
+    }
+
+    void awaitConvergenceWithoutRequest() {
         long deadlineNanos = loop.getNanos() + TIMEOUT.toNanos();
         while (!streams.stream().allMatch(stream -> stream.checker.hasConverged())) {
             if (loop.getNanos() > deadlineNanos) {

@@ -25,6 +25,8 @@ class TruncationTest extends ScenarioTestBase {
 
         rewriteOrdersWithout(omittedId);
 
+        simulation.awaitConvergenceWithoutRequest();
+
         assertResnapshotsOnce(COLLECTION_REPLACED);
         assertThat(source.scannedCollections.elementSet()).containsExactly(ORDERS);
     }

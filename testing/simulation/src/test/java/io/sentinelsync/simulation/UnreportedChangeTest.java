@@ -353,7 +353,7 @@ class UnreportedChangeTest extends ScenarioTestBase {
     @Test
     @ExpectedToFail(
             value = "An update of the new collection excuses the missing key; see journal/bug-rename-after-out.md",
-            withExceptions = AssertionError.class)
+            withExceptions = PromiseChecker.Violation.class)
     void answersAfterOutThatIsFollowedByRenameAndUpdate() {
         source.maxReadLagCommits = 0;
         putParts(0, 10);

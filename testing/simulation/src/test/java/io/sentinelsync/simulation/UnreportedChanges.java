@@ -1,0 +1,103 @@
+package io.sentinelsync.simulation;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import io.sentinelsync.simulation.ModelSource.Commit;
+import io.sentinelsync.source.ChangeEvent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The only differences that a checkpoint may have from the source: the versions of documents that a drop, rename or {@code $out}
+ * replaced without events. A checkpoint may show such a version until the first of these:
+ *
+ * <ul>
+ *   <li>an earlier checkpoint has shown a later version, as it does after the rescan;
+ *   <li>the source reports a write of the document, or a discontinuity of its collection;
+ *   <li>the stream answers a request that follows the change;
+ *   <li>{@link #MAX_DETECTION_TIME} has passed since every server of the source had the change.
+ * </ul>
+ */
+final class UnreportedChanges {
+    /** Faults can delay a poll, a probe or a scan for the 8 s of a random scenario and the 3 s of its last fault. */
+    static final Duration MAX_DETECTION_TIME = Duration.ofSeconds(20);
+
+    record DocumentId(String collection, int id) {}
+
+    /** The version that {@code document} had before the unreported {@code change}. */
+    record StaleVersion(DocumentId document, Commit change) {
+        /** Returns null if the change created the document. */
+        ModelDocument findVersion() {
+            return change.parent.findDocument(document.collection(), document.id());
+        }
+    }
+
+    /** Oldest first. */
+    private final List<StaleVersion> versions = new ArrayList<>();
+
+    private final ModelSource source;
+
+    UnreportedChanges(ModelSource source) {
+        this.source = source;
+    }
+
+    void recordChange(Commit change, String collection) {
+        Set<Integer> ids = new TreeSet<>();
+        for (Commit state : List.of(change.parent, change)) {
+            if (state.collections.containsKey(collection)) {
+                ids.addAll(state.collections.get(collection).documents().keySet());
+            }
+        }
+        ids.removeIf(
+                id -> Objects.equals(change.parent.findDocument(collection, id), change.findDocument(collection, id)));
+        ids.forEach(id -> versions.add(new StaleVersion(new DocumentId(collection, id), change)));
+    }
+
+    /** Returns the documents for which a rescan can log operations that no event has caused. */
+    Set<DocumentId> listDocuments(Commit checkpoint) {
+        Set<DocumentId> documents = new HashSet<>();
+        versions.stream()
+                .filter(version -> version.change().sequence < checkpoint.sequence)
+                .forEach(version -> documents.add(version.document()));
+        return documents;
+    }
+
+    /** Returns the versions, oldest first, that the checkpoint at the sentinel write {@code checkpoint} may still show. */
+    ListMultimap<DocumentId, StaleVersion> listAllowedVersions(Commit checkpoint) {
+        List<StaleVersion> newestFirst = new ArrayList<>();
+        Set<DocumentId> writtenDocuments = new HashSet<>();
+        Set<String> rescannedCollections = new HashSet<>();
+        Commit write = checkpoint;
+        for (StaleVersion version : Lists.reverse(versions)) {
+            for (; write.sequence > version.change().sequence; write = write.parent) {
+                if (write.dataEvent instanceof ChangeEvent.DocumentChange event) {
+                    writtenDocuments.add(new DocumentId(
+                            event.collection(),
+                            event.key().toBsonValue().asNumber().intValue()));
+                } else if (write.dataEvent instanceof ChangeEvent.Discontinuity event) {
+                    rescannedCollections.addAll(event.collections());
+                }
+            }
+            if (write.equals(version.change())
+                    && checkpoint.nanos - source.findReplicationNanos(write) <= MAX_DETECTION_TIME.toNanos()
+                    && !writtenDocuments.contains(version.document())
+                    && !rescannedCollections.contains(version.document().collection())) {
+                newestFirst.add(version);
+            }
+        }
+        ListMultimap<DocumentId, StaleVersion> allowed = LinkedListMultimap.create();
+        Lists.reverse(newestFirst).forEach(version -> allowed.put(version.document(), version));
+        return allowed;
+    }
+
+    /** Ends the exemption of the changes up to {@code maxSequence}, except for {@code retainedVersions}. */
+    void endExemptions(long maxSequence, Set<StaleVersion> retainedVersions) {
+        versions.removeIf(version -> version.change().sequence <= maxSequence && !retainedVersions.contains(version));
+    }
+}
