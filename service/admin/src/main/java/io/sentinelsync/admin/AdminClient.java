@@ -25,6 +25,7 @@ import io.sentinelsync.control.status.ClusterStatus;
 import io.sentinelsync.control.verify.VerificationReport;
 import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.HttpCaller;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.Urls;
@@ -32,9 +33,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -72,15 +70,11 @@ public class AdminClient {
             Json.MAPPER.copy().enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_AS_NULL);
 
     private final List<URI> urls;
-    private final String token;
-    private final HttpClient client;
+    private final HttpCaller caller;
     private volatile int preferredIndex;
 
     public AdminClient(List<URI> urls, String token, @Nullable SSLContext tls) {
-        this.urls = List.copyOf(urls);
-        this.token = token;
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        this.client = (tls == null ? builder : builder.sslContext(tls)).build();
+        this(HttpCaller.DEFAULT.withTls(tls).withBearerToken(token), List.copyOf(urls));
     }
 
     public AdminClient(ClusterDescriptor cluster) {
@@ -92,10 +86,9 @@ public class AdminClient {
                 cluster.createAdminTlsContext());
     }
 
-    private AdminClient(HttpClient client, List<URI> urls, String token) {
+    private AdminClient(HttpCaller caller, List<URI> urls) {
         this.urls = urls;
-        this.token = token;
-        this.client = client;
+        this.caller = caller;
     }
 
     /** Returns a context that trusts the PEM certificates {@code authority}, or the default context. */
@@ -115,7 +108,7 @@ public class AdminClient {
 
     /** Returns a client of one live node, for a sequence of requests about state that only that node has. */
     public AdminClient selectLiveNode() {
-        return new AdminClient(client, List.of(findLiveUrl()), token);
+        return new AdminClient(caller, List.of(findLiveUrl()));
     }
 
     /**
@@ -131,7 +124,7 @@ public class AdminClient {
                         .anyMatch(given -> given.getScheme().equalsIgnoreCase(reported.getScheme())
                                 && Urls.isPlainTextBeyondLoopback(given) == Urls.isPlainTextBeyondLoopback(reported)));
         return new AdminClient(
-                client, Stream.concat(urls.stream(), reportedUrls).distinct().toList(), token);
+                caller, Stream.concat(urls.stream(), reportedUrls).distinct().toList());
     }
 
     /** Polls the status until it lacks {@code nodeId}. Fails once no node has answered for {@code silenceTimeout}. */
@@ -293,20 +286,10 @@ public class AdminClient {
 
     private <T> T sendRequest(
             URI url, String method, String path, @Nullable Object body, Duration timeout, Class<T> type) {
-        HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
-                .timeout(timeout)
-                .header("Authorization", "Bearer " + token)
-                .method(
-                        method,
-                        body == null
-                                ? HttpRequest.BodyPublishers.noBody()
-                                : HttpRequest.BodyPublishers.ofByteArray(
-                                        Json.encode(body).toArray()))
-                .build();
-        HttpResponse<byte[]> response =
-                joinResponse(client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()), url);
-        JsonNode result = Json.decode(Bytes.wrap(response.body()), JsonNode.class);
-        if (response.statusCode() != 200) {
+        Bytes json = body == null ? Bytes.EMPTY : Json.encode(body);
+        HttpCaller.Response response = joinResponse(caller.sendRequest(method, url.resolve(path), json, timeout), url);
+        JsonNode result = Json.decode(response.body(), JsonNode.class);
+        if (response.status() != 200) {
             throw new ServiceException(
                     result.at("/error/code")::asText,
                     result.at("/error/message").asText());
@@ -343,12 +326,10 @@ public class AdminClient {
         if (count == 0 || liveIndex.isDone()) {
             return CompletableFuture.completedFuture(false);
         }
-        HttpRequest request = HttpRequest.newBuilder(urls.get(index).resolve("/probes/startup"))
-                .timeout(PROBE_TIMEOUT)
-                .build();
-        CompletableFuture<Boolean> probe = client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        CompletableFuture<Boolean> probe = caller.sendRequest(
+                        "GET", urls.get(index).resolve("/probes/startup"), Bytes.EMPTY, PROBE_TIMEOUT)
                 .thenApply(response -> {
-                    if (response.statusCode() != 200) {
+                    if (response.status() != 200) {
                         onStartingNode.accept(urls.get(index));
                         throw new ServiceException(
                                 LaunchError.ADMIN_UNAVAILABLE, "the node has not joined a cluster yet");

@@ -8,6 +8,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.Urls;
 import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.gateway.auth.KeyChecks;
 import io.sentinelsync.rpc.TlsFiles;
@@ -63,7 +64,7 @@ final class NodeChecker {
                         "jwks",
                         () -> "The JWKS of host=%s has %d usable keys."
                                 .formatted(
-                                        url.getHost(),
+                                        Urls.getHost(url),
                                         KeyChecks.fetchKeyCount(
                                                 url, gateway.tokens().allowsPlainTextJwks())),
                         "Correct gateway.jwks_urls, or let this machine reach the host and trust its certificate.");

@@ -17,10 +17,12 @@ import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelStream;
 import io.sentinelsync.rpc.TlsFiles;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -44,6 +46,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpEndpointTest {
     @AutoClose
     private final GatewayFixture gateway = new GatewayFixture();
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            HEAD /probes/liveness,                     200, false
+            HEAD /probes/readiness,                    200, false
+            OPTIONS /probes/readiness,                 200, true
+            GET http://node_1:8080/probes/startup?a=b, 200, true
+            GET ///probes/%6civeness/,                 200, true
+            HEAD /write-checkpoint2.json,              401, false
+            POST HTTP://node_1/sync/stream,            401, true
+            OPTIONS /sync/stream,                      204, false
+            GET /%zz,                                  400, true
+            """)
+    void routesEveryFormOfRequest(String requestLine, int expectedStatus, boolean expectsBody) throws Exception {
+        gateway.waitForProbeStatus(200);
+        try (var socket = new Socket("127.0.0.1", gateway.service.getAddress().port())) {
+            socket.getOutputStream()
+                    .write((requestLine + " HTTP/1.1\r\nConnection: close\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+
+            String response = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+            assertThat(response).startsWith("HTTP/1.1 " + expectedStatus);
+            assertThat(!response.endsWith("\r\n\r\n")).isEqualTo(expectsBody);
+        }
+    }
 
     @ParameterizedTest
     @CsvSource({

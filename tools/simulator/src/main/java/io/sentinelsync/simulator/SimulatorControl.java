@@ -3,16 +3,14 @@ package io.sentinelsync.simulator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.HttpCaller;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -25,8 +23,8 @@ public final class SimulatorControl {
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     private final List<SimulatorConfig.Node> nodes;
-    private final HttpClient client =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpCaller caller =
+            HttpCaller.DEFAULT.withAcceptedTypes("application/json, application/octet-stream");
     private volatile int preferredNodeIndex;
 
     public SimulatorControl(List<SimulatorConfig.Node> nodes) {
@@ -79,23 +77,20 @@ public final class SimulatorControl {
         for (int index = preferredNodeIndex; System.nanoTime() - deadlineNanos < 0; index++) {
             URI uri = URI.create(
                     "http://" + candidates.get(index % candidates.size()).controlAddress() + path);
-            HttpRequest request = HttpRequest.newBuilder(uri)
-                    .timeout(ATTEMPT_TIMEOUT)
-                    .method(method, HttpRequest.BodyPublishers.ofByteArray(body.toArray()))
-                    .build();
             try {
-                HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-                Bytes responseBody = Bytes.wrap(response.body());
-                if (response.statusCode() == 200) {
+                HttpCaller.Response response =
+                        caller.sendRequest(method, uri, body, ATTEMPT_TIMEOUT).get();
+                Bytes responseBody = response.body();
+                if (response.status() == 200) {
                     preferredNodeIndex = index % candidates.size();
                     return responseBody;
                 }
-                if (response.statusCode() < 500) {
+                if (response.status() < 500) {
                     throw new ServiceException(CoreError.INVALID_ARGUMENT, responseBody.toUtf8());
                 }
                 lastFailure = uri + ": " + responseBody.toUtf8();
-            } catch (IOException e) {
-                lastFailure = uri + ": " + e;
+            } catch (ExecutionException e) {
+                lastFailure = uri + ": " + e.getCause();
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new ServiceException(SimulatorError.SIMULATOR_UNAVAILABLE, "Interrupted while calling " + uri, e);

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.core.JsonFailures;
 import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,13 @@ public final class MetadataBackup {
     }
 
     public static MetadataView parseExport(Bytes json) {
-        Document document = Json.decode(json, Document.class);
+        Document document;
+        try {
+            document = Json.MAPPER.readValue(json.toArray(), Document.class);
+        } catch (IOException e) {
+            throw new ServiceException(
+                    CoreError.MALFORMED_DATA, "The metadata export is invalid: " + JsonFailures.describeFailure(e), e);
+        }
         if (document == null || document.records() == null) {
             throw new ServiceException(
                     CoreError.MALFORMED_DATA, "The JSON is not a metadata export: it has no \"records\".");

@@ -64,11 +64,16 @@ record Diagnosis(
                             .formatted(runningCount, nodes.size(), remedy)));
         }
         if (gateways.stream().noneMatch(GatewayStatistics::ready)) {
+            boolean lacksKeys = gateways.stream()
+                    .flatMap(gateway -> gateway.jwksFailures().stream())
+                    .anyMatch(failure -> !failure.hasValidKeys());
             conditions.add(
                     Condition.ofCluster(
                             CRITICAL,
                             Code.NO_READY_GATEWAY,
-                            "No gateway accepts clients: each is drained, unreachable or without its cluster. Remedy: start one, or run `node activate --node ID` for a drained one."));
+                            lacksKeys
+                                    ? "No gateway accepts clients, and at least one lacks the keys of gateway.jwks_urls. Remedy: correct the cause that JWKS_UNAVAILABLE names."
+                                    : "No gateway accepts clients: each is drained, unreachable or without its cluster. Remedy: start one, or run `node activate --node ID` for a drained one."));
         }
         streams.forEach(stream -> conditions.addAll(
                 StreamConditions.listConditions(stream, reachableNodes, waitingNodes, !spools.isEmpty())));

@@ -1,13 +1,10 @@
 package io.sentinelsync.gateway.auth;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.KeyOperation;
-import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.KeyType;
 import com.nimbusds.jose.util.JSONObjectUtils;
-import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Futures;
-import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.Urls;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewayStatistics.JwksFailure;
 import java.io.IOException;
@@ -16,6 +13,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +29,10 @@ final class JwksCache {
     private static final long EXPIRE_AFTER_MILLIS = Duration.ofHours(1).toMillis();
     static final long MIN_FETCH_INTERVAL_MILLIS = 2_000;
 
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
+
     private final URI url;
+    private final String host;
     private final JwksDownloader downloader;
     private final InstantSource clock;
     private final Executor fetchExecutor;
@@ -56,20 +57,12 @@ final class JwksCache {
     private @Nullable CompletableFuture<Void> nextFetch;
 
     JwksCache(URI url, boolean allowsPlainText, InstantSource clock, Executor fetchExecutor) {
-        checkUrl(url);
+        this.host = Urls.getHost(url);
         this.url = url;
-        this.downloader = new JwksDownloader(url, allowsPlainText, clock);
+        this.downloader = new JwksDownloader(url, allowsPlainText, FETCH_TIMEOUT);
         this.clock = clock;
         this.createdAtMillis = clock.millis();
         this.fetchExecutor = fetchExecutor;
-    }
-
-    static void checkUrl(URI url) {
-        if (!"https".equals(url.getScheme()) && !"http".equals(url.getScheme())) {
-            throw new ServiceException(
-                    CoreError.INVALID_ARGUMENT,
-                    "A JWKS URL has scheme=%s; expected https or http.".formatted(url.getScheme()));
-        }
     }
 
     synchronized List<VerificationKey> getKeys() {
@@ -93,7 +86,7 @@ final class JwksCache {
                 .or(() -> requiresKeys && !hasKeys && !isExpired()
                         ? Optional.of("the set has no supported public signature key")
                         : Optional.empty())
-                .map(cause -> new JwksFailure(url.getHost(), cause, hasKeys));
+                .map(cause -> new JwksFailure(host, cause, hasKeys));
     }
 
     synchronized void refreshIfDue(boolean requiresKeys) {
@@ -133,7 +126,7 @@ final class JwksCache {
             List<VerificationKey> fetchedKeys = VerificationKey.parseKeySet(
                     JSONObjectUtils.parse(downloader.downloadBody()),
                     JwksCache::isPublicSignatureKey,
-                    "the JWKS of host=" + url.getHost());
+                    "the JWKS of host=" + host);
             synchronized (this) {
                 keys = fetchedKeys;
                 fetchedAtMillis = clock.millis();
@@ -146,15 +139,19 @@ final class JwksCache {
             LOG.warn(
                     "{}: Cannot fetch the JWKS of host={}: {}. Its previous keys stay valid for an hour after their fetch.",
                     GatewayError.JWKS_UNAVAILABLE,
-                    url.getHost(),
+                    host,
                     cause);
         }
     }
 
-    /** Excludes symmetric keys, with which any reader of the URL could sign. */
-    private static boolean isPublicSignatureKey(JWK key) {
-        return key.toPublicJWK() != null
-                && (key.getKeyUse() == null || key.getKeyUse().equals(KeyUse.SIGNATURE))
-                && (key.getKeyOperations() == null || key.getKeyOperations().contains(KeyOperation.VERIFY));
+    /** Excludes symmetric keys, with which any reader of the URL could sign, and keys for another purpose. */
+    private static boolean isPublicSignatureKey(Map<String, Object> members) {
+        Object use = members.get("use");
+        Object operations = members.get("key_ops");
+        return !KeyType.OCT.getValue().equals(members.get("kty"))
+                && (use == null || use.equals("") || use.equals("sig"))
+                && (operations instanceof List<?> list
+                        ? list.contains("verify")
+                        : operations == null || operations.equals("verify"));
     }
 }

@@ -1,6 +1,7 @@
 package io.sentinelsync.gateway.auth;
 
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.Urls;
 import io.sentinelsync.gateway.GatewayError;
 import java.net.URI;
 import java.time.InstantSource;
@@ -14,7 +15,7 @@ public final class KeyChecks {
     }
 
     public static void checkJwksUrl(URI url) {
-        JwksCache.checkUrl(url);
+        Urls.getHost(url);
     }
 
     /** Fetches {@code url} and returns the number of its keys that can verify tokens, which is positive. */
@@ -23,7 +24,7 @@ public final class KeyChecks {
         cache.refreshKeys().join();
         cache.findFailure(true).ifPresent(failure -> {
             throw GatewayError.JWKS_UNAVAILABLE.createException(
-                    "Cannot fetch the JWKS of host=%s: %s".formatted(url.getHost(), failure.cause()));
+                    "Cannot fetch the JWKS of host=%s: %s".formatted(Urls.getHost(url), failure.cause()));
         });
         return cache.getKeys().size();
     }

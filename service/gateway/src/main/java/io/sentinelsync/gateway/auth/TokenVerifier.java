@@ -3,12 +3,10 @@ package io.sentinelsync.gateway.auth;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Comparators;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
-import com.nimbusds.jwt.SignedJWT;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
@@ -38,6 +36,10 @@ public final class TokenVerifier {
     private static final Pattern AUTHORIZATION = Pattern.compile("(?i:Token|Bearer) +(\\S+)");
     private static final int MAX_AUTHORIZATION_LENGTH = 32 * 1024;
     private static final long CLOCK_TOLERANCE_MILLIS = 60_000;
+    /** How far a provider's clock can be ahead before its tokens of the maximum lifetime are refused. */
+    private static final Duration ISSUE_TIME_TOLERANCE = Duration.ofMinutes(5);
+
+    private static final Set<String> CHECKED_CLAIMS = Set.of("sub", "aud", "iat", "nbf", "exp", "parameters");
     private static final long KEY_FETCH_WAIT_MILLIS = JwksCache.MIN_FETCH_INTERVAL_MILLIS + 3_000;
     /** Nimbus converts a time to milliseconds, which overflows without an error. */
     private static final long MAX_TIME_SECONDS = Long.MAX_VALUE / 1000;
@@ -89,8 +91,8 @@ public final class TokenVerifier {
     /** Verifies an Authorization value, except its audience. The result fails with a {@link GatewayError}. */
     public CompletableFuture<AuthenticatedUser> verifyAuthorization(@Nullable String authorization, boolean isUrgent) {
         try {
-            SignedJWT token = parseToken(authorization);
-            if (JWSAlgorithm.Family.HMAC_SHA.contains(token.getHeader().getAlgorithm())) {
+            SignedToken token = parseToken(authorization);
+            if (JWSAlgorithm.Family.HMAC_SHA.contains(token.header().getAlgorithm())) {
                 return CompletableFuture.completedFuture(verifyToken(token));
             }
             return verifyWithPublicKeys(token, isUrgent ? urgentSignatureExecutor : signatureExecutor);
@@ -118,7 +120,7 @@ public final class TokenVerifier {
     /** Returns the {@code sub} claim without verifying the token, for diagnosis only. */
     public static Optional<String> readClaimedSubject(@Nullable String authorization) {
         try {
-            return Optional.ofNullable(parseToken(authorization).getPayload().toJSONObject())
+            return Optional.ofNullable(parseToken(authorization).payload().toJSONObject())
                     .map(claims -> claims.get("sub"))
                     .map(Object::toString);
         } catch (ServiceException e) {
@@ -131,7 +133,7 @@ public final class TokenVerifier {
                 && caches.stream().allMatch(cache -> cache.getKeys().isEmpty());
     }
 
-    private static SignedJWT parseToken(@Nullable String authorization) {
+    private static SignedToken parseToken(@Nullable String authorization) {
         String value = Strings.nullToEmpty(authorization);
         if (value.length() > MAX_AUTHORIZATION_LENGTH) {
             throw GatewayError.TOKEN_INVALID.createException(
@@ -143,14 +145,14 @@ public final class TokenVerifier {
                     "Expected the authorization \"Token <jwt>\" or \"Bearer <jwt>\".");
         }
         try {
-            return SignedJWT.parse(matcher.group(1));
+            return SignedToken.parse(matcher.group(1));
         } catch (ParseException | RuntimeException e) {
             throw GatewayError.TOKEN_INVALID.createException("The token is not a signed JWT: " + e.getMessage());
         }
     }
 
-    private CompletableFuture<AuthenticatedUser> verifyWithPublicKeys(SignedJWT token, Executor executor) {
-        JWSHeader header = token.getHeader();
+    private CompletableFuture<AuthenticatedUser> verifyWithPublicKeys(SignedToken token, Executor executor) {
+        JWSHeader header = token.header();
         List<VerificationKey> keys = selectKeys(header);
         if (keys.isEmpty()) {
             return fetchMissingKey(() -> !selectKeys(header).isEmpty())
@@ -208,8 +210,8 @@ public final class TokenVerifier {
         return keys;
     }
 
-    private AuthenticatedUser verifyToken(SignedJWT token) {
-        JWSHeader header = token.getHeader();
+    private AuthenticatedUser verifyToken(SignedToken token) {
+        JWSHeader header = token.header();
         List<VerificationKey> keys = selectKeys(header);
         if (keys.isEmpty()) {
             String message =
@@ -224,12 +226,17 @@ public final class TokenVerifier {
             throw GatewayError.TOKEN_SIGNATURE_INVALID.createException("The token's signature is invalid.");
         }
         try {
-            String claimsJson = token.getPayload().toString();
+            String claimsJson = token.payload().toString();
             Map<String, Object> claims = JSONObjectUtils.parse(claimsJson);
             checkIssuer(claims, signingKeys);
             checkTimeRanges(claims);
-            // Nimbus refuses these claims unless they are strings, which PowerSync does not require.
-            claims.keySet().removeAll(Set.of("jti", "iss"));
+            // Nimbus would refuse a token for the type of a claim, or of an audience, that nothing here compares.
+            claims.keySet().retainAll(CHECKED_CLAIMS);
+            if (claims.get("aud") instanceof List<?> audiences) {
+                claims.put(
+                        "aud",
+                        audiences.stream().filter(String.class::isInstance).toList());
+            }
             return checkClaims(JWTClaimsSet.parse(claims), claimsJson);
         } catch (ParseException e) {
             throw GatewayError.TOKEN_INVALID.createException("The token has an invalid claim: " + e.getMessage());
@@ -238,20 +245,25 @@ public final class TokenVerifier {
 
     private void checkIssuer(Map<String, Object> claims, List<VerificationKey> signingKeys) {
         Object issuer = claims.get("iss");
-        List<VerificationKey> issuerKeys =
-                signingKeys.stream().filter(key -> key.allowsIssuer(claims)).toList();
+        boolean isListed = issuer != null && issuers.contains(issuer);
+        if (!issuers.isEmpty() && !isListed) {
+            throw GatewayError.TOKEN_ISSUER_MISMATCH.createException(
+                    "The token's iss=%s is not in gateway.issuers.".formatted(issuer));
+        }
+        List<VerificationKey> issuerKeys = signingKeys.stream()
+                .filter(key -> key.allowsIssuer(claims, isListed))
+                .toList();
         if (issuerKeys.isEmpty()) {
             throw GatewayError.TOKEN_ISSUER_MISMATCH.createException(
-                    "The token's iss=%s differs from the issuer of the key that signed it.".formatted(issuer));
+                    isListed
+                            ? "The token's iss=%s does not name its tenant tid=%s.".formatted(issuer, claims.get("tid"))
+                            : "The token's iss=%s differs from the issuer of the key that signed it. Remedy, if the provider has several forms of issuer: list the accepted ones in gateway.issuers."
+                                    .formatted(issuer));
         }
         if (issuers.isEmpty() && issuerKeys.stream().allMatch(VerificationKey::isMultiTenant)) {
             throw GatewayError.TOKEN_ISSUER_MISMATCH.createException(
                     "The key that signed the token of iss=%s signs for every tenant of its provider. Remedy: list the accepted issuers in gateway.issuers."
                             .formatted(issuer));
-        }
-        if (!issuers.isEmpty() && (issuer == null || !issuers.contains(issuer))) {
-            throw GatewayError.TOKEN_ISSUER_MISMATCH.createException(
-                    "The token's iss=%s is not in gateway.issuers.".formatted(issuer));
         }
     }
 
@@ -283,13 +295,18 @@ public final class TokenVerifier {
             throw GatewayError.TOKEN_INVALID.createException("The token is not valid before nbf=%s."
                     .formatted(claims.getNotBeforeTime().toInstant()));
         }
-        // An iat in the future must not extend the time for which a token is usable.
-        Instant issuedAt = Comparators.min(claims.getIssueTime().toInstant(), now.plusMillis(CLOCK_TOLERANCE_MILLIS));
+        Instant issuedAt = claims.getIssueTime().toInstant();
         Duration lifetime = Duration.between(issuedAt, expiresAt);
         if (lifetime.compareTo(maxLifetime) > 0) {
             throw GatewayError.TOKEN_LIFETIME_TOO_LONG.createException(
                     "The token's lifetime of %d s exceeds maxTokenLifetime=%d s."
                             .formatted(lifetime.toSeconds(), maxLifetime.toSeconds()));
+        }
+        // An iat in the future must not extend the time for which a token is usable.
+        if (Duration.between(now.plus(ISSUE_TIME_TOLERANCE), expiresAt).compareTo(maxLifetime) > 0) {
+            throw GatewayError.TOKEN_LIFETIME_TOO_LONG.createException(
+                    "The token's iat=%s is in the future, so it would be usable for more than maxTokenLifetime=%d s. Remedy: correct the clock of its provider or of this node."
+                            .formatted(issuedAt, maxLifetime.toSeconds()));
         }
         return new AuthenticatedUser(claims.getSubject(), claims.getAudience(), expiresAt.toEpochMilli(), claimsJson);
     }

@@ -3,7 +3,6 @@ package io.sentinelsync.gateway.auth;
 import com.google.common.collect.ImmutableMap;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.ECDSAVerifier;
 import com.nimbusds.jose.crypto.MACVerifier;
@@ -25,6 +24,7 @@ import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
 import java.text.ParseException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +45,15 @@ record VerificationKey(
     /** Stands for the claim {@code tid} in the issuer of a key that signs for every tenant. */
     private static final String TENANT_PLACEHOLDER = "{tenantid}";
 
+    /** The members that identify a key and its algorithm, or hold its public or symmetric part. */
+    private static final Set<String> USED_MEMBERS = Set.of("kty", "kid", "alg", "crv", "x", "y", "n", "e", "k");
+
     /** The DER prefixes of SubjectPublicKeyInfo (RFC 8410), which the raw public key follows. */
     private static final ImmutableMap<Curve, String> EDWARDS_KEY_PREFIXES =
             ImmutableMap.of(Curve.Ed25519, "302a300506032b6570032100", Curve.Ed448, "3043300506032b6571033a00");
 
     interface SignatureCheck {
-        boolean verifySignature(JWSObject token) throws JOSEException, GeneralSecurityException;
+        boolean verifySignature(SignedToken token) throws JOSEException, GeneralSecurityException;
     }
 
     /** Parses one JWK, or a JWK set with at least one supported key, from the configuration. */
@@ -59,7 +62,7 @@ record VerificationKey(
             Map<String, Object> object = JSONObjectUtils.parse(json);
             List<VerificationKey> keys = object.containsKey("keys")
                     ? parseKeySet(object, key -> true, "an inline JWK set")
-                    : List.of(createKey(JWK.parse(object), object));
+                    : List.of(createKey(object));
             if (keys.isEmpty()) {
                 throw new JOSEException("The set has no supported key.");
             }
@@ -70,8 +73,8 @@ record VerificationKey(
     }
 
     /** Returns the keys of {@code keySet} that pass {@code filter}, and skips unsupported ones (RFC 7517, section 5). */
-    static List<VerificationKey> parseKeySet(Map<String, Object> keySet, Predicate<JWK> filter, String origin)
-            throws ParseException {
+    static List<VerificationKey> parseKeySet(
+            Map<String, Object> keySet, Predicate<Map<String, Object>> filter, String origin) throws ParseException {
         List<Object> elements = JSONObjectUtils.getJSONArray(keySet, "keys");
         if (elements == null) {
             throw new ParseException("The JWK set lacks the member \"keys\".", 0);
@@ -81,9 +84,8 @@ record VerificationKey(
             try {
                 @SuppressWarnings("unchecked") // A JSON object has string keys, and another value fails the cast.
                 Map<String, Object> members = (Map<String, Object>) elements.get(index);
-                JWK key = JWK.parse(members);
-                if (filter.test(key)) {
-                    keys.add(createKey(key, members));
+                if (filter.test(members)) {
+                    keys.add(createKey(members));
                 }
             } catch (ParseException | JOSEException | GeneralSecurityException | RuntimeException e) {
                 LOG.warn("Ignoring the key at index={} of {}: {}", index, origin, e.getMessage());
@@ -92,8 +94,25 @@ record VerificationKey(
         return keys;
     }
 
-    private static VerificationKey createKey(JWK key, Map<String, Object> members)
+    /**
+     * Returns the members of a JWK or of a token's header that are in {@code names}, with a numeric {@code kid} as text.
+     * Nimbus validates every member that it receives, so any other member could reject a key or token that verifies.
+     */
+    static Map<String, Object> selectMembers(Map<String, Object> members, Set<String> names) {
+        Map<String, Object> selected = new HashMap<>(members);
+        selected.keySet().retainAll(names);
+        selected.computeIfPresent("kid", (name, value) -> value instanceof Number ? value.toString() : value);
+        selected.remove("alg", "");
+        return selected;
+    }
+
+    private static VerificationKey createKey(Map<String, Object> members)
             throws ParseException, JOSEException, GeneralSecurityException {
+        JWK key = JWK.parse(selectMembers(members, USED_MEMBERS));
+        Object revocation = members.get("revoked");
+        if (revocation != null && !revocation.equals(false)) {
+            throw new JOSEException("The key with kid=%s is revoked.".formatted(key.getKeyID()));
+        }
         String issuer = JSONObjectUtils.getString(members, "issuer");
         if (key instanceof OctetKeyPair keyPair) {
             return new VerificationKey(
@@ -114,7 +133,7 @@ record VerificationKey(
                 key.getKeyID(),
                 issuer,
                 restrictAlgorithms(key, verifier.supportedJWSAlgorithms()),
-                token -> token.verify(verifier));
+                token -> verifier.verify(token.header(), token.getSigningInput(), token.signature()));
     }
 
     private static Set<JWSAlgorithm> restrictAlgorithms(JWK key, Set<JWSAlgorithm> supported) throws JOSEException {
@@ -139,13 +158,13 @@ record VerificationKey(
         PublicKey publicKey = KeyFactory.getInstance("EdDSA").generatePublic(new X509EncodedKeySpec(encoded));
         return token -> {
             // Nimbus's own verifiers apply the same policy to the header "crit" (RFC 7515, section 4.1.11).
-            if (!new CriticalHeaderParamsDeferral().headerPasses(token.getHeader())) {
+            if (!new CriticalHeaderParamsDeferral().headerPasses(token.header())) {
                 return false;
             }
             Signature signature = Signature.getInstance("EdDSA");
             signature.initVerify(publicKey);
             signature.update(token.getSigningInput());
-            return signature.verify(token.getSignature().decode());
+            return signature.verify(token.signature().decode());
         };
     }
 
@@ -153,16 +172,25 @@ record VerificationKey(
         return issuer != null && issuer.contains(TENANT_PLACEHOLDER);
     }
 
-    boolean allowsIssuer(Map<String, Object> claims) {
+    /**
+     * Returns whether this key may sign for the issuer in {@code claims}. An issuer that the operator has listed overrides
+     * the key's own, because a provider can name one tenant in several forms. It must still name the token's tenant.
+     */
+    boolean allowsIssuer(Map<String, Object> claims, boolean isListed) {
+        if (isListed) {
+            return !isMultiTenant()
+                    || !(claims.get("tid") instanceof String tenant)
+                    || String.valueOf(claims.get("iss")).contains(tenant);
+        }
         return issuer == null
                 || issuer.replace(TENANT_PLACEHOLDER, String.valueOf(claims.get("tid")))
                         .equals(claims.get("iss"));
     }
 
-    boolean hasSigned(JWSObject token) {
+    boolean hasSigned(SignedToken token) {
         try {
             return check.verifySignature(token);
-        } catch (JOSEException | GeneralSecurityException e) {
+        } catch (JOSEException | GeneralSecurityException | RuntimeException e) {
             // Verifiers throw for a signature of the wrong length or format.
             return false;
         }

@@ -94,7 +94,11 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
             return CompletableFuture.failedFuture(
                     GatewayError.INVALID_REQUEST.createException("The client sent data outside a request."));
         }
-        uploadCaller = authenticateCaller(incompleteRequest, false);
+        try {
+            uploadCaller = authenticateCaller(incompleteRequest, false);
+        } catch (ServiceException e) {
+            uploadCaller = CompletableFuture.failedFuture(e);
+        }
         return uploadCaller;
     }
 
@@ -140,14 +144,14 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
             throw GatewayError.INVALID_REQUEST.createException("The HTTP request is malformed: "
                     + request.decoderResult().cause().getMessage());
         }
-        if (request.method().equals(HttpMethod.OPTIONS)) {
+        RequestPath path = RequestPath.parse(request);
+        if (path.method().equals(HttpMethod.OPTIONS.name())) {
             sendResponse(request, HttpResponses.createPreflight());
             return;
         }
         long arrivedAtNanos = System.nanoTime();
-        RequestPath path = RequestPath.parse(request.uri());
         byte[] body = ByteBufUtil.getBytes(request.content());
-        String route = request.method().name() + " " + path.route();
+        String route = path.method() + " " + path.route();
         switch (route) {
             case "POST " + RequestPath.SYNC_STREAM ->
                 runIfAuthenticated(request, false, caller -> openStream(request, caller, body));
@@ -239,9 +243,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
 
     private CompletableFuture<Caller> authenticateCaller(HttpRequest request, boolean isUrgent) {
         return context.authenticateCaller(
-                RequestPath.parse(request.uri()).ruleSet(),
-                request.headers().get(HttpHeaderNames.AUTHORIZATION),
-                isUrgent);
+                RequestPath.parse(request).ruleSet(), request.headers().get(HttpHeaderNames.AUTHORIZATION), isUrgent);
     }
 
     private void answerCheckpointRequest(

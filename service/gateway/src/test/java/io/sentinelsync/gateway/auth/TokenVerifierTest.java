@@ -3,7 +3,6 @@ package io.sentinelsync.gateway.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.nimbusds.jose.JOSEException;
@@ -34,6 +33,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.gateway.TokenSettings;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -50,7 +50,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -296,18 +295,16 @@ class TokenVerifierTest {
             while (true) {
                 exchange.getResponseBody().write(' ');
                 exchange.getResponseBody().flush();
-                now = now.plusSeconds(10);
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
             }
         });
-        jwksPath = "/endless";
-        fetchExecutor = ForkJoinPool.commonPool();
+        var downloader = new JwksDownloader(
+                URI.create("http://127.0.0.1:%d/endless"
+                        .formatted(server.getAddress().getPort())),
+                false,
+                Duration.ofMillis(200));
 
-        TokenVerifier verifier = createVerifier(null);
-
-        await().atMost(Duration.ofSeconds(20))
-                .until(() -> verifier.listJwksFailures().stream()
-                        .anyMatch(failure -> failure.cause().contains("did not end")));
+        assertThatThrownBy(downloader::downloadBody).isInstanceOf(InterruptedIOException.class);
     }
 
     @ParameterizedTest
@@ -373,6 +370,91 @@ class TokenVerifierTest {
     }
 
     @Test
+    void asksForJsonKeySet() throws Exception {
+        JWK key = generateKey("ES256", "key-1");
+        server.createContext("/negotiated", exchange -> {
+            String acceptedTypes = exchange.getRequestHeaders().getFirst("Accept");
+            boolean asksForJson = acceptedTypes.startsWith("application/json") && !acceptedTypes.contains("html");
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write((asksForJson ? new JWKSet(key).toString() : "<html>").getBytes(UTF_8));
+            exchange.close();
+        });
+        jwksPath = "/negotiated";
+
+        assertThat(verifyToken(createVerifier(null), signToken(key, Map.of()))).isEqualTo("ana");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"x5c": ["AAAA"]}                                | ana
+            {"x5c": [], "x5t": 1, "x5u": "not a URL"}        | ana
+            {"key_ops": ["verify", "connect"], "use": "sig"} | ana
+            {"iat": "2027", "exp": "never", "nbf": {}}       | ana
+            {"revoked": false, "alg": "", "use": ""}         | ana
+            {"revoked": true}                                | TOKEN_INVALID
+            {"revoked": {"revoked_at": 1}}                   | TOKEN_INVALID
+            {"key_ops": ["encrypt"]}                         | TOKEN_INVALID
+            {"key_ops": "encrypt"}                           | TOKEN_INVALID
+            {"alg": "ES384"}                                 | TOKEN_INVALID
+            {"issuer": 1}                                    | TOKEN_INVALID
+            """)
+    void refusesKeyOnlyForMembersThatRestrictIt(String extraMembers, String expected) throws Exception {
+        JWK key = generateKey("ES256", "key-1");
+        Map<String, Object> members = key.toPublicJWK().toJSONObject();
+        members.putAll(JSONObjectUtils.parse(extraMembers));
+        publishedKeys = JSONObjectUtils.toJSONString(Map.of("keys", List.of(members)));
+        TokenVerifier verifier = createVerifier(null);
+        now = now.plusSeconds(2);
+
+        assertThat(verifyToken(verifier, signToken(key, Map.of()))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "kid": 7                                              | ana
+            "kid": "7", "jku": "not a URL", "jwk": {}, "typ": 1   | ana
+            "kid": 8                                              | TOKEN_INVALID
+            "kid": "7", "crit": ["jku"], "jku": "https://a.test"  | TOKEN_SIGNATURE_INVALID
+            "kid": "7", "crit": ["b64"], "b64": false             | TOKEN_INVALID
+            """)
+    void refusesTokenOnlyForHeaderParametersThatItMustUnderstand(String parameters, String expected) throws Exception {
+        JWK key = generateKey("ES256", "7");
+        String signingInput = Base64URL.encode("{\"alg\": \"ES256\", %s}".formatted(parameters)) + "."
+                + createClaims(Map.of()).toBase64URL();
+        Base64URL signature =
+                new ECDSASigner(key.toECKey()).sign(new JWSHeader(JWSAlgorithm.ES256), signingInput.getBytes(UTF_8));
+
+        assertThat(verifyToken(createVerifier(key), signingInput + "." + signature))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void ignoresAudiencesThatAreNotText() throws Exception {
+        JWK key = generateKey("HS256", "key-1");
+        String token = signToken(key, Map.of("aud", List.of(17, "app", Map.of())));
+
+        assertThat(createVerifier(key)
+                        .verifyAuthorization("Bearer " + token, false)
+                        .join()
+                        .audiences())
+                .containsExactly("app");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90,86400,ana", "300,86400,ana", "301,86400,TOKEN_LIFETIME_TOO_LONG", "90,86401,TOKEN_LIFETIME_TOO_LONG"
+    })
+    void toleratesProviderWhoseClockIsAhead(long offsetSeconds, long lifetimeSeconds, String expected)
+            throws Exception {
+        JWK key = generateKey("HS256", "key-1");
+        long issuedAt = now.getEpochSecond() + offsetSeconds;
+
+        assertThat(verifyToken(
+                        createVerifier(key),
+                        signToken(key, Map.of("iat", issuedAt, "exp", issuedAt + lifetimeSeconds))))
+                .isEqualTo(expected);
+    }
+
+    @Test
     void acceptsNumericTokenId() throws Exception {
         JWK key = generateKey("HS256", "key-1");
 
@@ -408,7 +490,10 @@ class TokenVerifierTest {
             ,               idp/a, ,      ,  TOKEN_ISSUER_MISMATCH
             idp/a,          ,      idp/a, ,  ana
             idp/a,          ,      idp/b, ,  TOKEN_ISSUER_MISMATCH
-            idp/a,          idp/b, idp/b, ,  TOKEN_ISSUER_MISMATCH
+            idp/a,          idp/b, idp/b, ,  ana
+            idp/a,          idp/b, idp/a, ,  TOKEN_ISSUER_MISMATCH
+            idp/{tenantid}, sts/a, sts/a, a, ana
+            idp/{tenantid}, sts/a, sts/b, b, TOKEN_ISSUER_MISMATCH
             idp/{tenantid}, ,      idp/b, b, TOKEN_ISSUER_MISMATCH
             idp/{tenantid}, idp/a, idp/a, a, ana
             idp/{tenantid}, idp/a, idp/b, b, TOKEN_ISSUER_MISMATCH

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.core.JsonFailures;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.util.Map;
@@ -34,7 +35,8 @@ public record AdminRequest(Map<String, String> parameters, Bytes body, boolean i
             }
             return value;
         } catch (IOException e) {
-            throw new ServiceException(CoreError.INVALID_ARGUMENT, "The request body is invalid: " + e.getMessage(), e);
+            throw new ServiceException(
+                    CoreError.INVALID_ARGUMENT, "The request body is invalid: " + JsonFailures.describeFailure(e), e);
         }
     }
 }

@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.core.Bytes;
@@ -14,6 +13,7 @@ import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rpc.RequestLine;
 import io.sentinelsync.rules.RulesError;
 import io.sentinelsync.sentinel.SentinelError;
 import java.security.MessageDigest;
@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class AdminRouter {
     private static final Logger LOG = LoggerFactory.getLogger(AdminRouter.class);
     private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
+    private static final Pattern BEARER_SCHEME = Pattern.compile("^Bearer +", Pattern.CASE_INSENSITIVE);
     private static final Map<Integer, List<ErrorCode>> CODES_BY_STATUS = Map.of(
             400,
                     List.of(
@@ -137,15 +139,19 @@ public final class AdminRouter {
     }
 
     Access checkAccess(HttpRequest request) {
-        byte[] authorization =
-                request.headers().get(HttpHeaderNames.AUTHORIZATION, "").getBytes(UTF_8);
+        byte[] authorization = BEARER_SCHEME
+                .matcher(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))
+                .replaceFirst("Bearer ")
+                .getBytes(UTF_8);
         if (matchesToken(authorization, tokens)) {
             return Access.GRANTED;
         }
         if (!matchesToken(authorization, readOnlyTokens)) {
             return Access.NO_VALID_TOKEN;
         }
-        return request.method().equals(HttpMethod.GET) ? Access.GRANTED : Access.READ_ONLY;
+        return List.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS).contains(request.method())
+                ? Access.GRANTED
+                : Access.READ_ONLY;
     }
 
     private static boolean matchesToken(byte[] authorization, List<String> tokens) {
@@ -153,9 +159,9 @@ public final class AdminRouter {
                 .anyMatch(token -> MessageDigest.isEqual(("Bearer " + token).getBytes(UTF_8), authorization));
     }
 
-    Response handleRequest(String method, String uri, Access access, Bytes body) {
+    Response handleRequest(HttpRequest request, Access access, Bytes body) {
         try {
-            Object result = invokeRoute(method, new QueryStringDecoder(uri), access, body);
+            Object result = invokeRoute(RequestLine.parse(request), access, body);
             return result instanceof Response response ? response : Response.fromJson(200, result);
         } catch (RuntimeException e) {
             Throwable cause = ServiceException.unwrapFailure(e);
@@ -170,8 +176,8 @@ public final class AdminRouter {
         }
     }
 
-    private Object invokeRoute(String method, QueryStringDecoder uri, Access access, Bytes body) {
-        List<String> path = SEGMENTS.splitToList(method + " " + uri.path());
+    private Object invokeRoute(RequestLine line, Access access, Bytes body) {
+        List<String> path = SEGMENTS.splitToList(line.method() + " " + line.path());
         Optional<Route> match = Stream.concat(routes.stream(), startupRoutes.stream())
                 .filter(route -> route.matchesPath(path))
                 .findFirst();
@@ -181,10 +187,10 @@ public final class AdminRouter {
         if (access != Access.GRANTED && !match.map(Route::isPublic).orElse(false)) {
             throw access.createRefusal();
         }
-        Route route = match.orElseThrow(
-                () -> new ServiceException(ServerError.NOT_FOUND, "No route for %s %s.".formatted(method, uri.path())));
+        Route route = match.orElseThrow(() -> new ServiceException(
+                ServerError.NOT_FOUND, "No route for %s %s.".formatted(line.method(), line.path())));
         Map<String, String> parameters = new HashMap<>();
-        uri.parameters().forEach((name, values) -> parameters.put(name, values.get(0)));
+        line.queryParameters().forEach((name, values) -> parameters.put(name, values.get(0)));
         for (int index = 0; index < path.size(); index++) {
             if (route.segments().get(index).startsWith(":")) {
                 parameters.put(route.segments().get(index).substring(1), path.get(index));

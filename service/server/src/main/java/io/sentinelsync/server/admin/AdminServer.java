@@ -99,18 +99,16 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private CompletableFuture<Response> handleRequest(FullHttpRequest request) {
-        String method = request.method().name();
-        String uri = request.uri();
         Access access = router.checkAccess(request);
         if (access != Access.GRANTED) {
             // Public routes do not block, so probes are answered even when all workers are busy.
-            return completedFuture(router.handleRequest(method, uri, access, Bytes.EMPTY));
+            return completedFuture(router.handleRequest(request, access, Bytes.EMPTY));
         }
         Bytes body = Bytes.wrap(ByteBufUtil.getBytes(request.content()));
         try {
             // Unlike supplyAsync, execute passes an Error to the handler that stops the node.
             var response = new CompletableFuture<Response>();
-            workers.execute(() -> response.complete(router.handleRequest(method, uri, access, body)));
+            workers.execute(() -> response.complete(router.handleRequest(request, access, body)));
             return response;
         } catch (RejectedExecutionException e) {
             return completedFuture(Response.fromFailure(new ServiceException(

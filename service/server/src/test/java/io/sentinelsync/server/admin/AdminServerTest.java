@@ -2,6 +2,7 @@ package io.sentinelsync.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
 import io.sentinelsync.core.Address;
@@ -12,11 +13,13 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminServerTest {
@@ -57,6 +60,54 @@ class AdminServerTest {
 
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                 .containsSubsequence("isAuthenticated=false", "isAuthenticated=true");
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            HEAD /probes/liveness,                        ,       200, false
+            OPTIONS /probes/liveness,                     ,       200, true
+            GET http://node_1:8081/probes/liveness?a=b,   ,       200, true
+            GET //probes/liveness/,                       ,       200, true
+            HEAD /value,                                  viewer, 200, false
+            HEAD /value,                                  ,       401, false
+            GET http://node_1/value,                      ,       401, true
+            OPTIONS /value,                               secret, 404, true
+            GET /%zz,                                     secret, 400, true
+            """)
+    void routesEveryFormOfRequest(String requestLine, String token, int expectedStatus, boolean expectsBody)
+            throws IOException {
+        router.addPublicRoute("GET /probes/liveness", request -> "alive");
+        router.addRoute("GET /value", request -> "value");
+        sendText("%s HTTP/1.1\nAuthorization: bearer %s\nConnection: close\n\n".formatted(requestLine, token));
+
+        String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(response).startsWith("HTTP/1.1 " + expectedStatus);
+        assertThat(!response.endsWith("\r\n\r\n")).isEqualTo(expectsBody);
+    }
+
+    enum Mode {
+        FAST,
+        SAFE
+    }
+
+    record Command(int count, Mode mode, List<Command> steps) {}
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"cuont": 1}              | the field "cuont" is unknown. The valid fields are count, mode, steps.
+            {"steps": [{"cuont": 1}]} | the field "steps.0.cuont" is unknown. The valid fields are count, mode, steps.
+            {"count": "many"}         | the field "count" has a value of the wrong type or format.
+            {"mode": "slow"}          | the field "mode" must be one of ["FAST","SAFE"].
+            []                        | expected a JSON object.
+            ''                        | expected a JSON object.
+            {,                        | it is not JSON at line=1, column=2.
+            """)
+    void describesInvalidBodyWithoutJavaNames(String body, String expectedCause) {
+        var request = new AdminRequest(Map.of(), Bytes.fromUtf8(body), true);
+
+        assertThatThrownBy(() -> request.decodeBody(Command.class))
+                .hasMessageEndingWith("The request body is invalid: " + expectedCause);
     }
 
     @Test

@@ -3,6 +3,9 @@ package io.sentinelsync.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
@@ -36,6 +39,9 @@ class StartupRoutesTest {
     }
 
     private Response requestEvents(Access access) {
-        return router.handleRequest("GET", "/admin/events", access, Bytes.fromUtf8(""));
+        return router.handleRequest(
+                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/admin/events"),
+                access,
+                Bytes.fromUtf8(""));
     }
 }

@@ -109,7 +109,7 @@ class NodeConfigTest {
             https://localhost | http://keys.invalid  | gateway.jwks_urls: A URL beyond loopback has the scheme http
             127.0.0.1:7000  | 127.0.0.1:7001         | gateway.listen: admin.listen has the same port 7001.
             127.0.0.1:7000  | 0.0.0.0:7002           | gateway.listen: cluster.listen has the same port 7002.
-            https://localhost | ftp://localhost      | gateway.jwks_urls[0]: A JWKS URL has scheme=ftp
+            https://localhost | ftp://localhost      | gateway.jwks_urls[0]: A URL with scheme=ftp is invalid
             jwks_urls: ["https://localhost/keys"] | inline_keys: [{kty: oct, k: hunter22}] | gateway.inline_keys[0]: An inline JWK is invalid
             127.0.0.1:7000  | 7000                   | gateway.listen: Expected host:port
             """)

@@ -1,7 +1,5 @@
 package io.sentinelsync.bench.access;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -9,15 +7,13 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.HttpCaller;
 import io.sentinelsync.rpc.HttpEndpoint;
 import io.sentinelsync.rpc.Transports;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,14 +21,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /** Answers every HTTP request with the bytes of one function of its query string. It has no authentication. */
 public final class ReadOnlyServer implements AutoCloseable {
     private static final int THREAD_COUNT = 64;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-    private static final HttpClient CLIENT =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final HttpCaller CALLER = HttpCaller.DEFAULT.withAcceptedTypes("application/octet-stream");
 
     /** Computes a response. An exception becomes status 503 with its message. */
     public interface Handler {
@@ -65,20 +59,19 @@ public final class ReadOnlyServer implements AutoCloseable {
 
     /** Returns the response of the server at {@code address}, or throws with the message of its failure. */
     public static byte[] fetchResponse(Address address, String query) throws IOException {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://%s/?%s".formatted(address, query)))
-                .build();
+        URI url = URI.create("http://%s/?%s".formatted(address, query));
         try {
-            HttpResponse<byte[]> response = CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-                    .get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-            if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-                throw new IOException(new String(response.body(), UTF_8));
+            HttpCaller.Response response =
+                    CALLER.sendRequest("GET", url, Bytes.EMPTY, REQUEST_TIMEOUT).get();
+            if (response.status() != HttpURLConnection.HTTP_OK) {
+                throw new IOException(response.body().toUtf8());
             }
-            return response.body();
-        } catch (ExecutionException | TimeoutException e) {
+            return response.body().toArray();
+        } catch (ExecutionException e) {
             throw new IOException(e.toString(), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while reading " + request.uri());
+            throw new InterruptedIOException("Interrupted while reading " + url);
         }
     }
 

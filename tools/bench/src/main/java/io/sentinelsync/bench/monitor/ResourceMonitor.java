@@ -6,17 +6,15 @@ import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.measure.SampleRecorder;
 import io.sentinelsync.bench.measure.SeriesNames;
 import io.sentinelsync.bench.workload.Metric;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.HttpCaller;
 import io.sentinelsync.core.NodeId;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 
@@ -27,7 +25,7 @@ public final class ResourceMonitor {
     private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(3);
 
     private final SampleRecorder recorder;
-    private final HttpClient client;
+    private final HttpCaller caller;
     private final Map<String, ProcessUsage> serviceUsages = new ConcurrentHashMap<>();
     private final Map<String, ProcessUsage> sourceUsages = new ConcurrentHashMap<>();
     private final Map<String, ProcessUsage> generatorUsages = new ConcurrentHashMap<>();
@@ -37,8 +35,7 @@ public final class ResourceMonitor {
     private long sampleMicros;
 
     public ResourceMonitor(SampleRecorder recorder, Optional<SSLContext> adminTls) {
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        this.client = adminTls.map(builder::sslContext).orElse(builder).build();
+        this.caller = HttpCaller.DEFAULT.withTls(adminTls.orElse(null)).withAcceptedTypes("text/plain");
         this.recorder = recorder;
     }
 
@@ -126,13 +123,9 @@ public final class ResourceMonitor {
 
     /** Returns the values of interest by series name with labels, or none if the node does not answer. */
     private Map<String, Double> fetchMetrics(ClusterDescriptor.ServiceNode node, String adminToken) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(node.adminUrl()).resolve("/metrics"))
-                .timeout(SCRAPE_TIMEOUT)
-                .header("Authorization", "Bearer " + adminToken)
-                .build();
-        String body = client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
-                .thenApply(HttpResponse::body)
-                .orTimeout(SCRAPE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        String body = caller.withBearerToken(adminToken)
+                .sendRequest("GET", URI.create(node.adminUrl()).resolve("/metrics"), Bytes.EMPTY, SCRAPE_TIMEOUT)
+                .thenApply(response -> response.body().toUtf8())
                 .exceptionally(failure -> "")
                 .join();
         return body.lines()

@@ -3,61 +3,46 @@ package io.sentinelsync.bench.monitor;
 import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.trace.TraceCollector;
-import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.HttpCaller;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.trace.TraceBatch;
+import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /** Reads one node's trace. Calls must not overlap. */
 public final class TraceMonitor {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    private final HttpClient client;
+    private final HttpCaller caller;
     private final ClusterDescriptor.ServiceNode node;
-    private final String adminToken;
     private final TraceCollector collector;
     private long nextSequence = Long.MAX_VALUE;
 
     public TraceMonitor(ClusterDescriptor cluster, ClusterDescriptor.ServiceNode node, TraceCollector collector) {
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                // Fewer hand-offs make the two directions of a request more alike, and so the clock's offset more
-                // exact.
-                .executor(Runnable::run);
-        this.client = Optional.ofNullable(cluster.createAdminTlsContext())
-                .map(builder::sslContext)
-                .orElse(builder)
-                .build();
+        this.caller =
+                HttpCaller.DEFAULT.withTls(cluster.createAdminTlsContext()).withBearerToken(cluster.adminToken());
         this.node = node;
-        this.adminToken = cluster.adminToken();
         this.collector = collector;
     }
 
     /** Skips a node that is down, and one of a release without traces. */
     public void pollTrace() {
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create(node.adminUrl()).resolve("/admin/trace?from=" + nextSequence))
-                .timeout(TIMEOUT)
-                .header("Authorization", "Bearer " + adminToken)
-                .build();
+        URI url = URI.create(node.adminUrl()).resolve("/admin/trace?from=" + nextSequence);
         long sentAtMicros = EpochClock.getMicros();
-        client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-                .thenAccept(response -> {
-                    long receivedAtMicros = EpochClock.getMicros();
-                    if (response.statusCode() == 200) {
-                        TraceBatch batch = Json.decode(Bytes.wrap(response.body()), TraceBatch.class);
-                        nextSequence = batch.nextSequence();
-                        collector.addBatch(node.id().value(), batch, sentAtMicros, receivedAtMicros);
-                    }
-                })
-                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionally(failure -> null)
-                .join();
+        HttpCaller.Response response;
+        try {
+            // A call on this thread makes the two directions of a request more alike, and so the clock's offset more
+            // exact.
+            response = caller.fetchUrl(url, TIMEOUT);
+        } catch (IOException e) {
+            return;
+        }
+        long receivedAtMicros = EpochClock.getMicros();
+        if (response.status() == 200) {
+            TraceBatch batch = Json.decode(response.body(), TraceBatch.class);
+            nextSequence = batch.nextSequence();
+            collector.addBatch(node.id().value(), batch, sentAtMicros, receivedAtMicros);
+        }
     }
 }

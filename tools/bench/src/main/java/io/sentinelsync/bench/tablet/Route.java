@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.sentinelsync.bench.workload.Action;
+import io.sentinelsync.core.Urls;
 import io.sentinelsync.rpc.Transports;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -27,9 +28,7 @@ final class Route {
 
     Route(SyncEndpoint endpoint) {
         this.endpoint = endpoint;
-        this.address = new InetSocketAddress(
-                endpoint.url().getHost(),
-                endpoint.url().getPort() < 0 ? 80 : endpoint.url().getPort());
+        this.address = new InetSocketAddress(Urls.getHost(endpoint.url()), Urls.getPort(endpoint.url()));
     }
 
     SyncEndpoint getEndpoint() {

@@ -11,7 +11,7 @@ import java.net.URI;
  */
 public record SyncEndpoint(String nodeId, URI url, boolean hasRuleSetPaths) {
     public SyncEndpoint {
-        if (!"http".equals(url.getScheme()) || url.getHost() == null) {
+        if (!"http".equals(url.getScheme()) || url.getRawAuthority() == null) {
             throw new ServiceException(
                     BenchError.INVALID_BENCH_OPTIONS, "Expected a URL such as http://host:port, found " + url);
         }
