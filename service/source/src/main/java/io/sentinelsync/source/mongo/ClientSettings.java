@@ -1,7 +1,6 @@
 package io.sentinelsync.source.mongo;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.mongodb.ConnectionString;
@@ -14,22 +13,9 @@ import com.mongodb.spi.dns.DnsClient;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URLDecoder;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the driver's settings from {@link SourceSettings}. */
@@ -40,12 +26,6 @@ final class ClientSettings {
 
     /** An idle primary writes a no-op this often, so staleness cannot be measured more exactly. */
     private static final long IDLE_WRITE_PERIOD_MILLIS = 10_000;
-
-    /** The Java driver ignores this standard option. */
-    private static final Pattern CA_FILE_OPTION = compileOption("tlsCAFile");
-
-    /** This option would replace the socket timeouts and add a second maxTimeMS to getMore. */
-    private static final Pattern TIMEOUT_OPTION = compileOption("timeoutMS");
 
     private ClientSettings() {}
 
@@ -78,9 +58,8 @@ final class ClientSettings {
 
     private static MongoClientSettings buildSettings(SourceSettings settings, @Nullable DnsClient dnsClient) {
         long timeoutMillis = settings.operationTimeout().toMillis();
-        Matcher caFile = CA_FILE_OPTION.matcher(settings.uri());
-        String driverUri = TIMEOUT_OPTION.matcher(caFile.replaceAll("")).replaceAll("");
-        ConnectionString uri = parseUri(driverUri, dnsClient);
+        var options = new UriOptions(settings.uri());
+        ConnectionString uri = parseUri(options.getDriverUri(), dnsClient);
         MongoClientSettings.Builder builder = MongoClientSettings.builder()
                 // Only shared cursors use the read preference, and one in the URI replaces this default.
                 .readPreference(ReadPreference.nearest())
@@ -97,10 +76,9 @@ final class ClientSettings {
             // Zero means no limit, but the driver refuses it as lower than any minimum size.
             builder.applyToConnectionPoolSettings(pool -> pool.maxSize(Integer.MAX_VALUE));
         }
-        if (caFile.reset().find()) {
-            SSLContext context = createTlsContext(Path.of(URLDecoder.decode(caFile.group(1), UTF_8)));
-            builder.applyToSslSettings(tls -> tls.enabled(true).context(context));
-        }
+        options.createTlsContext()
+                .ifPresent(context ->
+                        builder.applyToSslSettings(tls -> tls.enabled(true).context(context)));
         MongoClientSettings driverSettings = builder.build();
         checkMaxStaleness(driverSettings);
         return driverSettings;
@@ -149,31 +127,5 @@ final class ClientSettings {
                     "name the database that holds the application's collections.",
                     e);
         }
-    }
-
-    private static SSLContext createTlsContext(Path caFile) {
-        try (InputStream input = Files.newInputStream(caFile)) {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-            }
-            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trustManagers.init(trustStore);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trustManagers.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new SourceException(
-                    SourceError.SOURCE_SETTINGS_INVALID,
-                    "Cannot read tlsCAFile=%s of the source URI: %s.".formatted(caFile, e),
-                    "name a readable file of PEM certificates.",
-                    e);
-        }
-    }
-
-    private static Pattern compileOption(String name) {
-        return Pattern.compile("(?<=[?&])" + name + "=([^&]*)&?", Pattern.CASE_INSENSITIVE);
     }
 }

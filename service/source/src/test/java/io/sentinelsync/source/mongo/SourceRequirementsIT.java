@@ -27,6 +27,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import javax.crypto.Cipher;
+import javax.crypto.EncryptedPrivateKeyInfo;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +119,29 @@ class SourceRequirementsIT {
         }
     }
 
+    @Test
+    void presentsClientCertificateOfUri() throws Exception {
+        createCertificate();
+        try (var server = MongoServer.startReplicaSet(
+                directory.resolve("data"),
+                "--tlsMode=allowTLS",
+                "--tlsCertificateKeyFile=" + directory.resolve("server.pem"),
+                "--tlsCAFile=" + directory.resolve("ca.pem"))) {
+            String uri = "mongodb://%s/?tlsCAFile=%s".formatted(server.getAddress(), directory.resolve("ca.pem"));
+            String encryptedUri = uri + "&tlsCertificateKeyFile=" + directory.resolve("encrypted.pem");
+
+            assertThat(findErrors(uri)).isNotEmpty();
+            assertThat(findErrors(uri + "&tlsCertificateKeyFile=" + directory.resolve("server.pem")))
+                    .isEmpty();
+            assertThat(findErrors(encryptedUri + "&tlsCertificateKeyFilePassword=password"))
+                    .isEmpty();
+            assertFailsWith(
+                    SourceError.SOURCE_SETTINGS_INVALID,
+                    "tlsCertificateKeyFilePassword",
+                    () -> connectSource(encryptedUri));
+        }
+    }
+
     private static void createDocumentedUser(MongoServer server) throws IOException {
         try (MongoClient root = MongoClients.create("mongodb://root:root@" + server.getAddress())) {
             Pattern.compile("db\\.adminCommand\\((\\{create.*?})\\)", Pattern.DOTALL)
@@ -173,7 +200,7 @@ class SourceRequirementsIT {
         }
     }
 
-    /** Writes a self-signed certificate for 127.0.0.1 to ca.pem, and with its key to server.pem. */
+    /** Writes a self-signed certificate for 127.0.0.1 to ca.pem, and with its key to server.pem and encrypted.pem. */
     private void createCertificate() throws Exception {
         Path storeFile = directory.resolve("server.p12");
         String password = "password";
@@ -202,6 +229,19 @@ class SourceRequirementsIT {
                 "PRIVATE KEY", store.getKey("server", password.toCharArray()).getEncoded());
         Files.writeString(directory.resolve("ca.pem"), certificate);
         Files.writeString(directory.resolve("server.pem"), certificate + key);
+        String algorithm = "PBEWithSHA1AndDESede";
+        Cipher cipher = Cipher.getInstance(algorithm);
+        cipher.init(
+                Cipher.ENCRYPT_MODE,
+                SecretKeyFactory.getInstance(algorithm).generateSecret(new PBEKeySpec(password.toCharArray())));
+        byte[] encryptedKey =
+                cipher.doFinal(store.getKey("server", password.toCharArray()).getEncoded());
+        Files.writeString(
+                directory.resolve("encrypted.pem"),
+                encodePem(
+                                "ENCRYPTED PRIVATE KEY",
+                                new EncryptedPrivateKeyInfo(cipher.getParameters(), encryptedKey).getEncoded())
+                        + certificate);
     }
 
     private static String encodePem(String label, byte[] der) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
+import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
 import com.mongodb.ServerAddress;
 import com.mongodb.spi.dns.DnsClient;
@@ -15,6 +16,7 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceValidationTest {
@@ -31,6 +34,9 @@ class SourceValidationTest {
             strings = {
                 "mongodb://user:hunter2/x@127.0.0.1",
                 "mongodb://user:hunter2",
+                "mongodb://user:1?hunter2=x@127.0.0.1",
+                "mongodb://user:1?hunter2&a=x@127.0.0.1",
+                "mongodb://127.0.0.1/?tlsCertificateKeyFilePassword=%hunter2",
                 "user:hunter2@127.0.0.1",
                 "mongodb://u:hunter2%@127.0.0.1"
             })
@@ -41,6 +47,39 @@ class SourceValidationTest {
                 .hasFieldOrPropertyWithValue("code", "SOURCE_SETTINGS_INVALID")
                 .satisfies(error -> assertThat(Throwables.getStackTraceAsString(error) + settings)
                         .doesNotContain("hunter2"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            tlsCRLFile=/crl.pem,                        tlsCRLFile is not supported
+            tsl=true&appName=@account@,                 tsl is not supported
+            w=1;socketCheckIntervalMS=5,                socketCheckIntervalMS is not supported
+            tls=ture,                                   tls is not a boolean
+            tlsInsecure=true,                           tlsInsecure can only be false
+            tlsAllowInvalidCertificates=true,           tlsAllowInvalidCertificates can only be false
+            tlsDisableOCSPEndpointCheck=false,          tlsDisableOCSPEndpointCheck can only be true
+            tlsCertificateKeyFilePassword=secret,       add tlsCertificateKeyFile
+            tlsCertificateKeyFile=/missing%2Fpair.pem,  tlsCertificateKeyFile=/missing/pair.pem cannot be read
+            w=1;TLSCAFILE=/missing/ca.pem,              tlsCAFile=/missing/ca.pem cannot be read
+            """)
+    void refusesOptionThatItCannotApplyByName(String options, String expectedMessage) {
+        SourceSettings settings = SourceSettings.createDefault("mongodb://u:p@127.0.0.1/?" + options, "app");
+
+        assertThatThrownBy(() -> ClientSettings.checkSettings(settings))
+                .hasFieldOrPropertyWithValue("code", "SOURCE_SETTINGS_INVALID")
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void passesEveryOptionOfTheDriverToIt() throws ReflectiveOperationException {
+        Field driverOptions = ConnectionString.class.getDeclaredField("ALL_KEYS");
+        driverOptions.setAccessible(true);
+
+        assertThat((Set<?>) driverOptions.get(null)).isNotEmpty().allSatisfy(name -> {
+            String uri = "mongodb://127.0.0.1/?%s=false".formatted(name);
+            assertThat(new UriOptions(uri).getDriverUri())
+                    .isEqualTo(Set.of("timeoutms", "tlsinsecure").contains(name) ? "mongodb://127.0.0.1/?" : uri);
+        });
     }
 
     @Test
