@@ -154,6 +154,42 @@ class RulesCompilerTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            owner ->> '$id'                  | '$id' is ignored. Write a key that starts with $ as '$.$id'
+            owner -> '$ref.name'             | '$ref' is ignored
+            json_extract(tags, '$[0]')       | Write an array element as '$.0'
+            json_array_length(a, '$.b[1].c') | 'b[1]' is read as one literal key
+            a ->> 'b[1]'                     | 'b[1]' is read as one literal key
+            a ->> '$."b.c"'                  | '"b' is read as one literal key
+            a ->> '$.*'                      | '*' is read as one literal key
+            a ->> '$..b'                     | it has an empty key
+            auth.parameter('$id')            | '$id' is ignored
+            auth.parameters() ->> '$.a[0]'   | 'a[0]' is read as one literal key
+            owner ->> '$.$id'                |
+            a ->> '$'                        |
+            a ->> '$.b.0'                    |
+            a ->> 'size [mm]'                |
+            auth.parameter('https://a.b/c')  |
+            """)
+    void warnsAboutJsonPathThatCannotMeanWhatItSays(String expression, String expectedWarning) {
+        List<Diagnostic> warnings = compileRules(formatStream("SELECT _id AS id FROM t WHERE v = " + expression))
+                .getWarnings();
+
+        assertThat(warnings).hasSize(expectedWarning == null ? 0 : 1);
+        assertThat(warnings)
+                .allSatisfy(warning -> assertThat(warning.toString()).contains("JSON path", expectedWarning));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"streams:", "streams: {}", "bucket_definitions:"})
+    void warnsAboutFileWithoutRules(String section) {
+        assertThat(compileRules("config: {edition: 2}\n" + section).getWarnings())
+                .singleElement()
+                .asString()
+                .contains("clients get no rows");
+    }
+
     @Test
     void warnsAboutMisspelledCommonTable() {
         assertThat(compileRules(formatStream("SELECT _id AS id FROM t WHERE crew IN my_crews"))

@@ -1,17 +1,18 @@
 package io.sentinelsync.rules.bson;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.primitives.UnsignedLong;
 import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.value.EvaluationException;
+import io.sentinelsync.rules.value.InvalidUtf8;
 import io.sentinelsync.rules.value.JsonOutput;
 import io.sentinelsync.rules.value.Numbers;
 import io.sentinelsync.rules.value.SqlValues;
 import io.sentinelsync.rules.value.TimestampFormat;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.UUID;
 import org.bson.BsonBinarySubType;
 import org.bson.BsonType;
@@ -35,9 +36,22 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
                                 != BsonBinarySubType.UUID_STANDARD.getValue());
     }
 
-    static void writeName(BsonScanner cursor, JsonOutput output) {
-        output.writeString(cursor.getArray(), cursor.getNameOffset(), cursor.getNameLength());
+    /** Returns whether the name is valid UTF-8. If it is not, the caller must call {@link #checkDistinctNames}. */
+    static boolean writeName(BsonScanner cursor, JsonOutput output) {
+        boolean isValid = output.writeString(cursor.getArray(), cursor.getNameOffset(), cursor.getNameLength());
         output.writeByte(':');
+        return isValid;
+    }
+
+    /** Rejects an object in which U+FFFD would make two names equal, because a client would see only one of the fields. */
+    static void checkDistinctNames(BsonScanner fields) {
+        Map<String, Bytes> namesByText = new HashMap<>();
+        while (fields.nextElement()) {
+            Bytes name = Bytes.wrap(fields.getArray(), fields.getNameOffset(), fields.getNameLength());
+            if (!namesByText.computeIfAbsent(name.toUtf8(), text -> name).equals(name)) {
+                throw new EvaluationException("two field names of one object differ only in invalid UTF-8");
+            }
+        }
     }
 
     @Nullable
@@ -99,17 +113,21 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
         }
         boolean isArray = parent.getType() == BsonType.ARRAY;
         var cursor = parent.scanChildren();
+        boolean hasValidNames = true;
         output.writeByte(isArray ? '[' : '{');
         while (cursor.nextElement()) {
             if (cursor.getType() != BsonType.UNDEFINED && !isBlob(cursor)) {
                 if (!isArray) {
-                    writeName(cursor, output);
+                    hasValidNames &= writeName(cursor, output);
                 }
                 writeNested(cursor, output, depth + 1);
                 output.writeByte(',');
             } else if (isArray) {
                 output.writeAscii("null,");
             }
+        }
+        if (!hasValidNames) {
+            checkDistinctNames(parent.scanChildren());
         }
         output.closeContainer(isArray ? ']' : '}');
     }
@@ -169,8 +187,7 @@ public record BsonTranscoder(TimestampFormat timestampFormat, boolean hasJsonBoo
     private static String readString(BsonScanner cursor) {
         int offset = cursor.getValueOffset() + Integer.BYTES;
         int length = cursor.getInt(0) - 1;
-        JsonOutput.checkUtf8(cursor.getArray(), offset, length);
-        return new String(cursor.getArray(), offset, length, UTF_8);
+        return InvalidUtf8.decodeText(cursor.getArray(), offset, length);
     }
 
     private static String formatObjectId(BsonScanner cursor) {

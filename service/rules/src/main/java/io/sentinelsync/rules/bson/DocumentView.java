@@ -76,15 +76,19 @@ public final class DocumentView {
     /** Writes {@code "name":value,} for every field except blobs and {@code excludedSlots}. */
     public void writeFields(BitSet excludedSlots, boolean includesUnderscoreFields, JsonOutput output) {
         var field = new BsonScanner(document, DocumentView::createMalformedError);
+        boolean hasValidNames = true;
         while (field.nextElement()) {
             int slot = fields.findSlot(field.getArray(), field.getNameOffset(), field.getNameLength());
             if ((slot == FieldTable.NO_SLOT || !excludedSlots.get(slot))
                     && (includesUnderscoreFields || field.getArray()[field.getNameOffset()] != '_')
                     && !BsonTranscoder.isBlob(field)) {
-                BsonTranscoder.writeName(field, output);
+                hasValidNames &= BsonTranscoder.writeName(field, output);
                 transcoder.writeColumn(field, output);
                 output.writeByte(',');
             }
+        }
+        if (!hasValidNames) {
+            BsonTranscoder.checkDistinctNames(new BsonScanner(document, DocumentView::createMalformedError));
         }
     }
 

@@ -33,6 +33,15 @@ record FunctionBinder(SelectBinder select, ExpressionBinder expressions) {
         return new Call(isFixed ? Operator.EXTRACT_VALUE : Operator.LEGACY_EXTRACT_VALUE, json, path);
     }
 
+    /** Warns about a constant path that cannot mean what it says. Its value stays the one that PowerSync computes. */
+    static void checkPath(QueryOptions options, SqlToken position, Expr path, boolean isFixed) {
+        if (path instanceof Literal literal && literal.value() instanceof String text) {
+            JsonFunctions.findPathDefect(text, isFixed)
+                    .ifPresent(defect -> options.warnings()
+                            .accept("In the JSON path %s, %s".formatted(literal, defect), position.offset()));
+        }
+    }
+
     Expr bindFunction(Function function) {
         List<SqlToken> nameParts =
                 function.getMultipartName().stream().map(select.query::getToken).toList();
@@ -54,9 +63,9 @@ record FunctionBinder(SelectBinder select, ExpressionBinder expressions) {
             case "substring" -> bindOperator(function, name, 2, 3);
             case "unixepoch", "datetime" -> bindOperator(function, name, 1, 3);
             case "iif" -> new Call(Operator.CASE, bindArguments(function, name, 3, 3));
-            case "json_extract" -> applyPath(bindArguments(function, name, 2, 2));
+            case "json_extract" -> applyPath(name, bindArguments(function, name, 2, 2));
             case "json_array_length" ->
-                new Call(Operator.JSON_ARRAY_LENGTH, applyPath(bindArguments(function, name, 1, 2)));
+                new Call(Operator.JSON_ARRAY_LENGTH, applyPath(name, bindArguments(function, name, 1, 2)));
             case "cast" -> bindCast(function, name);
             default ->
                 throw name.createError(
@@ -76,6 +85,7 @@ record FunctionBinder(SelectBinder select, ExpressionBinder expressions) {
         }
         var key = new Literal(right.isStringLiteral() ? right.removeQuotes() : right.image());
         boolean isFixed = select.options.hasFixedJsonExtract();
+        checkPath(select.options, right, key, isFixed);
         return operator.hasImage("->>")
                 ? createExtraction(left, key, isFixed)
                 : new Call(isFixed ? Operator.EXTRACT_JSON : Operator.LEGACY_EXTRACT_JSON, left, key);
@@ -118,13 +128,14 @@ record FunctionBinder(SelectBinder select, ExpressionBinder expressions) {
     }
 
     /** Applies the optional second argument, a path that starts with {@code $}, to the first. */
-    private Expr applyPath(List<Expr> arguments) {
+    private Expr applyPath(SqlToken function, List<Expr> arguments) {
         if (arguments.size() == 1) {
             return arguments.get(0);
         }
         Expr path = arguments.get(1) instanceof Literal literal && literal.value() != null
                 ? new Literal(JsonFunctions.checkAbsolutePath(literal.value()))
                 : new Call(Operator.ABSOLUTE_PATH, arguments.get(1));
+        checkPath(select.options, function, path, select.options.hasFixedJsonExtract());
         return createExtraction(arguments.get(0), path, select.options.hasFixedJsonExtract());
     }
 

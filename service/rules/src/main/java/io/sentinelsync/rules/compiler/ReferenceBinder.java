@@ -65,6 +65,7 @@ record ReferenceBinder(SelectBinder select) {
         } else if (name.getName().equals("parameters")) {
             return new Parameter(kind, List.of());
         } else if (name.getName().equals("parameter")) {
+            FunctionBinder.checkPath(select.options, name, arguments.get(0), true);
             return FunctionBinder.createExtraction(new Parameter(kind, List.of()), arguments.get(0), true);
         }
         throw name.createError("The function %s() does not exist.".formatted(function));

@@ -83,14 +83,16 @@ public final class RulesCompiler {
         Map<String, Node> definitions = file.readMapping(definitionsNode, "bucket_definitions");
         definitions.forEach((name, node) -> collectErrors(() -> compileBucketDefinition(name, node)));
         Map<String, ParsedQuery> commonTables = compileCommonTables(sections.get("with"), Map.of());
-        file.readMapping(streamsNode, "streams")
-                .forEach((name, node) -> collectErrors(() -> {
-                    if (definitions.containsKey(name)) {
-                        throw file.createError(
-                                node, "'%s' names both a stream and a bucket definition.".formatted(name));
-                    }
-                    compileStream(name, node, commonTables);
-                }));
+        Map<String, Node> streams = file.readMapping(streamsNode, "streams");
+        if (streams.isEmpty() && definitions.isEmpty()) {
+            addWarning(root, "The file has no stream and no bucket definition, so clients get no rows.");
+        }
+        streams.forEach((name, node) -> collectErrors(() -> {
+            if (definitions.containsKey(name)) {
+                throw file.createError(node, "'%s' names both a stream and a bucket definition.".formatted(name));
+            }
+            compileStream(name, node, commonTables);
+        }));
         if (!errors.isEmpty()) {
             throw new RulesException(
                     errors.stream().distinct().limit(MAX_ERROR_COUNT).toList());

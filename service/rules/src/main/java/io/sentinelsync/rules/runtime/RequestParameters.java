@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rules.RulesError;
 import io.sentinelsync.rules.plan.Expr;
+import io.sentinelsync.rules.value.EvaluationException;
+import io.sentinelsync.rules.value.InvalidUtf8;
 import io.sentinelsync.rules.value.JsonFunctions;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,10 @@ record RequestParameters(LazyObject auth, LazyObject connection, LazyObject subs
         Object value = object.getValue(parameter);
         if (value instanceof String text) {
             valueCounter.accept(text.length());
+            if (InvalidUtf8.hasMarker(text)) {
+                // A JSON escape sequence in the request would otherwise select the rows of a key with invalid UTF-8.
+                throw new EvaluationException("a parameter has an unpaired surrogate");
+            }
         }
         return value;
     }

@@ -10,6 +10,7 @@ import io.sentinelsync.rules.plan.Expr;
 import io.sentinelsync.rules.plan.Projection;
 import io.sentinelsync.rules.plan.Projection.Wildcard;
 import io.sentinelsync.rules.runtime.ExpressionCompiler.Evaluator;
+import io.sentinelsync.rules.value.InvalidUtf8;
 import io.sentinelsync.rules.value.JsonOutput;
 import io.sentinelsync.rules.value.SqlValues;
 import java.util.ArrayList;
@@ -62,8 +63,9 @@ final class RowEncoder {
                 id = SqlValues.toText(value);
             }
         }
-        if (id.isEmpty()) {
-            // A client keeps one row for each ID, so documents that shared the empty ID would overwrite each other.
+        if (id.isEmpty() || InvalidUtf8.hasMarker(id)) {
+            // A client keeps one row for each ID, so documents would overwrite each other if they shared the empty ID,
+            // or an ID in which U+FFFD replaces different bytes.
             id = BucketRow.GENERATED_ID_PREFIX + document.formatRawValue(documentKeySlot);
         }
         if (projection.wildcard() != Wildcard.NONE) {

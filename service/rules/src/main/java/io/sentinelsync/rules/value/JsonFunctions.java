@@ -13,7 +13,9 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** SQL functions on JSON text. {@code isFixed} is the value of the option {@code fixed_json_extract}. */
@@ -23,6 +25,11 @@ public final class JsonFunctions {
                     .build())
             .readerFor(JsonNode.class)
             .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    /** The parts of other JSON path languages: a bracketed index, a quoted key and a wildcard. */
+    private static final Pattern FOREIGN_PATH_SYNTAX = Pattern.compile("\\[.*]|^\"|^\\*$");
+
+    private static final Pattern BRACKETED_INDEX = Pattern.compile("\\[(\\d+|#-\\d+)]");
 
     /** A row of {@code json_each}. */
     public record Element(@Nullable Object key, @Nullable Object value) {}
@@ -45,6 +52,32 @@ public final class JsonFunctions {
             return keys.subList(1, keys.size());
         }
         return isFixed ? List.of(text) : keys;
+    }
+
+    /** Returns how {@link #parsePath} reads {@code path}, if that is not what the path appears to say. */
+    public static Optional<String> findPathDefect(String path, boolean isFixed) {
+        List<String> keys = parsePath(path, isFixed);
+        boolean isAbsolute = path.startsWith("$");
+        if (isAbsolute && !path.equals("$") && !path.startsWith("$.")) {
+            String ignored = Splitter.on('.').splitToList(path).get(0);
+            return Optional.of("'%s' is ignored. %s"
+                    .formatted(
+                            ignored,
+                            path.startsWith("$[")
+                                    ? "Write an array element as '$.0'."
+                                    : "Write a key that starts with $ as '$.%s'.".formatted(path)));
+        }
+        if (isAbsolute && keys.contains("")) {
+            return Optional.of("it has an empty key. A path has one key after each dot, and no recursive descent.");
+        }
+        return keys.stream()
+                .filter(key -> (isAbsolute ? FOREIGN_PATH_SYNTAX : BRACKETED_INDEX)
+                        .matcher(key)
+                        .find())
+                .findFirst()
+                .map(
+                        "'%s' is read as one literal key. A path has no brackets, quotes or wildcards; write an array element as '$.a.0'."
+                                ::formatted);
     }
 
     /** Follows object keys and array indexes. A JSON null on the path is the result. */

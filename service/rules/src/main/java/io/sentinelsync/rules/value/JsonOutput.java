@@ -29,6 +29,12 @@ public final class JsonOutput {
     private int size;
     private boolean isEmbedded;
 
+    /** Whether the buffer holds {@linkplain InvalidUtf8 invalid bytes} of a string. */
+    private boolean hasInvalidBytes;
+
+    /** Whether markers of invalid bytes are written as escape sequences, so that the text can be stored as UTF-8. */
+    private boolean escapesMarkers;
+
     public JsonOutput() {
         this(64);
     }
@@ -37,17 +43,12 @@ public final class JsonOutput {
         buffer = new byte[Math.min(initialCapacity, MAX_BYTES)];
     }
 
-    /** Returns the JSON text of a SQL value other than a blob. */
+    /** Returns the JSON text of a SQL value other than a blob. Distinct strings have distinct texts. */
     public static String formatValue(@Nullable Object value) {
         var output = new JsonOutput();
+        output.escapesMarkers = true;
         output.writeValue(value);
         return output.toString();
-    }
-
-    public static void checkUtf8(byte[] bytes, int offset, int length) {
-        if (!Utf8.isWellFormed(bytes, offset, length)) {
-            throw new EvaluationException("a string is not valid UTF-8");
-        }
     }
 
     /** Writes a SQL value other than a blob. An integral real keeps a fraction, and a non-finite real becomes null. */
@@ -81,9 +82,8 @@ public final class JsonOutput {
             if (Character.isSupplementaryCodePoint(text.codePointAt(index))) {
                 index++;
             } else {
-                // UTF-8 cannot encode an unpaired surrogate, and a replacement would make distinct values equal.
                 writeContent(text.substring(start, index));
-                writeEscapeSequence(text.charAt(index));
+                writeSurrogate(text.charAt(index));
                 start = index + 1;
             }
         }
@@ -91,12 +91,13 @@ public final class JsonOutput {
         writeEscapable('"');
     }
 
-    public void writeString(byte[] utf8, int offset, int length) {
+    /** Returns whether the range is valid UTF-8. */
+    public boolean writeString(byte[] utf8, int offset, int length) {
         writeEscapable('"');
-        if (!writeContent(utf8, offset, offset + length)) {
-            checkUtf8(utf8, offset, length);
-        }
+        boolean isValid = writeContent(utf8, offset, offset + length) || Utf8.isWellFormed(utf8, offset, length);
+        hasInvalidBytes |= !isValid;
         writeEscapable('"');
+        return isValid;
     }
 
     public void beginEmbeddedJson() {
@@ -135,14 +136,33 @@ public final class JsonOutput {
         size += length;
     }
 
-    /** Returns the content, without a copy if it fills most of the buffer. No write may follow. */
+    /**
+     * Returns the content as valid UTF-8, with U+FFFD for each invalid sequence. Valid content is not copied if it fills
+     * most of the buffer. No write may follow.
+     */
     public Bytes toBytes() {
+        if (hasInvalidBytes) {
+            byte[] substituted = new String(buffer, 0, size, UTF_8).getBytes(UTF_8);
+            size = 0;
+            writeBytes(substituted, 0, substituted.length);
+        }
         return size >= buffer.length / 3 * 2 ? Bytes.wrap(buffer, 0, size) : Bytes.wrap(Arrays.copyOf(buffer, size));
     }
 
+    /** Returns the content as a SQL value, with a marker for each invalid byte. */
     @Override
     public String toString() {
-        return new String(buffer, 0, size, UTF_8);
+        return hasInvalidBytes ? InvalidUtf8.decodeText(buffer, 0, size) : new String(buffer, 0, size, UTF_8);
+    }
+
+    /** UTF-8 cannot encode an unpaired surrogate, and a replacement would make distinct values equal. */
+    private void writeSurrogate(char surrogate) {
+        if (InvalidUtf8.isMarker(surrogate) && !escapesMarkers) {
+            hasInvalidBytes = true;
+            writeBytes(new byte[] {InvalidUtf8.toByte(surrogate)}, 0, 1);
+        } else {
+            writeEscapeSequence(surrogate);
+        }
     }
 
     private void writeContent(String text) {

@@ -1,6 +1,10 @@
 package io.sentinelsync.rules.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.sentinelsync.core.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -67,9 +71,24 @@ public final class SqlValues {
         return value instanceof Bytes blob ? blob.toUtf8() : value.toString();
     }
 
+    /** Returns the original bytes of text with {@linkplain InvalidUtf8 invalid UTF-8}, so that hex() merges no keys. */
     public static Bytes toBlob(Object value) {
-        return value instanceof Bytes blob
-                ? blob
-                : Bytes.fromUtf8(UNPAIRED_SURROGATE.matcher(toText(value)).replaceAll("\uFFFD"));
+        if (value instanceof Bytes blob) {
+            return blob;
+        }
+        String text = toText(value);
+        var bytes = new ByteArrayOutputStream(text.length());
+        Matcher surrogates = UNPAIRED_SURROGATE.matcher(text);
+        int start = 0;
+        for (; surrogates.find(); start = surrogates.end()) {
+            char surrogate = text.charAt(surrogates.start());
+            bytes.writeBytes(text.substring(start, surrogates.start()).getBytes(UTF_8));
+            bytes.writeBytes(
+                    InvalidUtf8.isMarker(surrogate)
+                            ? new byte[] {InvalidUtf8.toByte(surrogate)}
+                            : "\uFFFD".getBytes(UTF_8));
+        }
+        bytes.writeBytes(text.substring(start).getBytes(UTF_8));
+        return Bytes.wrap(bytes.toByteArray());
     }
 }
