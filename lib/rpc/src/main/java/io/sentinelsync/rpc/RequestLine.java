@@ -22,7 +22,7 @@ public record RequestLine(String method, String path, Map<String, List<String>> 
 
     private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
 
-    /** @throws IllegalArgumentException if the target has a malformed percent-encoding */
+    /** Throws {@link IllegalArgumentException} if the target has a malformed percent-encoding. */
     public static RequestLine parse(HttpRequest request) {
         var target = new QueryStringDecoder(
                 SCHEME_AND_AUTHORITY.matcher(request.uri()).replaceFirst(""));
