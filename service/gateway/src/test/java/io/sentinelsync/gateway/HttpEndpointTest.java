@@ -17,6 +17,7 @@ import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelStream;
 import io.sentinelsync.rpc.TlsFiles;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -61,7 +62,8 @@ class HttpEndpointTest {
             """)
     void routesEveryFormOfRequest(String requestLine, int expectedStatus, boolean expectsBody) throws Exception {
         gateway.waitForProbeStatus(200);
-        try (var socket = new Socket("127.0.0.1", gateway.service.getAddress().port())) {
+        try (var socket = new Socket(
+                InetAddress.getLoopbackAddress(), gateway.service.getAddress().port())) {
             socket.getOutputStream()
                     .write((requestLine + " HTTP/1.1\r\nConnection: close\r\n\r\n").getBytes(StandardCharsets.UTF_8));
 
