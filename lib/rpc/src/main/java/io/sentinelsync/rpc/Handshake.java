@@ -15,7 +15,7 @@ final class Handshake {
     private final long processId = UUID.randomUUID().getLeastSignificantBits();
     private volatile Address advertisedAddress;
     private volatile int listenPort;
-    private volatile IntSupplier requiredFeatureLevel = () -> 1;
+    private volatile IntSupplier requiredFeatureLevel = () -> Rpc.MINIMUM_FEATURE_LEVEL;
 
     Handshake(RpcSettings settings) {
         advertisedAddress = settings.advertise();
@@ -46,18 +46,26 @@ final class Handshake {
                 toAddress(channel.localAddress()));
     }
 
-    /** Throws if the peer of {@code channel} lacks the cluster's level. {@code greeting} is null if it sent none. */
+    /** Returns the highest level of a peer. {@code greeting} is null if it sent none, as release 0.1 does. */
+    static int getPeerLevel(@Nullable Greeting greeting) {
+        return greeting == null ? 1 : greeting.featureLevel();
+    }
+
+    /** Throws if the peer of {@code channel} lacks the cluster's level or the minimum level. */
     void checkFeatureLevel(Channel channel, @Nullable Greeting greeting) {
-        int peerLevel = greeting == null ? 1 : greeting.featureLevel();
-        int clusterLevel = requiredFeatureLevel.getAsInt();
-        if (peerLevel < clusterLevel) {
+        int peerLevel = getPeerLevel(greeting);
+        int requiredLevel = Math.max(Rpc.MINIMUM_FEATURE_LEVEL, requiredFeatureLevel.getAsInt());
+        if (peerLevel < requiredLevel) {
             throw new ServiceException(RpcError.FEATURE_LEVEL_UNSUPPORTED, """
-                    The node at %s supports featureLevel=%d, but the cluster uses featureLevel=%d, so it cannot \
-                    take part. Remedy: upgrade that node.\
+                    The node at %s runs release %s and supports featureLevel=%d, but the node at %s requires \
+                    featureLevel=%d, so they exchange no messages. Remedy: upgrade the first node to release %s or later.\
                     """.formatted(
                             greeting == null ? channel.remoteAddress() : greeting.advertisedAddress(),
+                            Rpc.formatRelease(peerLevel),
                             peerLevel,
-                            clusterLevel));
+                            advertisedAddress,
+                            requiredLevel,
+                            Rpc.formatRelease(requiredLevel)));
         }
     }
 }

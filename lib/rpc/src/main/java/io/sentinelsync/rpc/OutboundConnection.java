@@ -57,6 +57,7 @@ final class OutboundConnection extends FrameHandler {
     private final List<ByteBuf> queuedFrames = new ArrayList<>();
 
     private @Nullable Channel channel;
+    private final CompletableFuture<Integer> peerLevel = new CompletableFuture<>();
     private @Nullable Greeting peerGreeting;
     private @Nullable ServiceException closeCause;
 
@@ -79,6 +80,11 @@ final class OutboundConnection extends FrameHandler {
 
     EventLoop getEventLoop() {
         return eventLoop;
+    }
+
+    /** Completes with the peer's highest feature level at its first response, or fails with the connection. Thread-safe. */
+    CompletableFuture<Integer> getPeerLevel() {
+        return peerLevel.copy();
     }
 
     /**
@@ -135,6 +141,7 @@ final class OutboundConnection extends FrameHandler {
                         .formatted(peer, ServiceException.unwrapFailure(cause).getMessage()),
                 cause);
         closeCause = failure;
+        peerLevel.completeExceptionally(failure);
         onClosed.accept(this);
         queuedFrames.forEach(sendQueue::discardFrame);
         queuedFrames.clear();
@@ -179,6 +186,7 @@ final class OutboundConnection extends FrameHandler {
 
     @Override
     void handleFrame(Channel source, int type, long callId, BinaryReader body) {
+        peerLevel.complete(Handshake.getPeerLevel(peerGreeting));
         // A failed check closes the connection, so a node of an unsupported release counts as unreachable.
         handshake.checkFeatureLevel(source, peerGreeting);
         activity.recordMessage();

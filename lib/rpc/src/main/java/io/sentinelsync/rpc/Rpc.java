@@ -35,6 +35,13 @@ public final class Rpc implements AutoCloseable {
     /** The highest feature level of this release, which it announces on every connection. */
     public static final int SUPPORTED_FEATURE_LEVEL = 6;
 
+    /** The level of the earliest release with which this one exchanges messages. */
+    public static final int MINIMUM_FEATURE_LEVEL = 5;
+
+    /** No release has a handler for this method. A call makes any release answer, with or without a greeting. */
+    private static final RpcMethod<Boolean, Boolean> PROBE =
+            new RpcMethod<>("rpc.probe", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
+
     private record Route(Address peer, TrafficClass trafficClass) {}
 
     private final MethodRegistry registry = new MethodRegistry();
@@ -137,6 +144,18 @@ public final class Rpc implements AutoCloseable {
      */
     public OptionalLong findReceivedAtNanos(Address peer) {
         return getActivity(peer).findReceivedAtNanos();
+    }
+
+    /** Returns the highest level that the release of {@code peer}, another node, supports, even if that is below the minimum. */
+    public CompletableFuture<Integer> readFeatureLevel(Address peer, Duration timeout) {
+        CompletableFuture<Integer> level = getConnection(peer, PROBE).getPeerLevel();
+        Futures.ignoreResult(call(peer, PROBE, true, timeout));
+        return level.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns the release that introduced {@code featureLevel}. */
+    public static String formatRelease(int featureLevel) {
+        return "0." + featureLevel;
     }
 
     /** Sets or replaces the handler of {@code method}. */

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.ServiceException;
@@ -46,6 +48,27 @@ class RpcVersionTest extends RpcFixture {
         assertThatThrownBy(() -> getName(server, client.getAddress()))
                 .hasMessageContaining("supports featureLevel=" + Rpc.SUPPORTED_FEATURE_LEVEL)
                 .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_UNAVAILABLE));
+    }
+
+    @Test
+    void readsLevelOfPeerThatItExcludes() {
+        client.setRequiredFeatureLevel(() -> Rpc.SUPPORTED_FEATURE_LEVEL + 1);
+
+        assertThat(client.readFeatureLevel(server.getAddress(), TIMEOUT).join()).isEqualTo(Rpc.SUPPORTED_FEATURE_LEVEL);
+    }
+
+    @Test
+    void refusesPeerBelowMinimumLevelByNameWhileMetadataIsBelowItToo() {
+        var handshake = new Handshake(RpcSettings.forLoopback(0));
+        handshake.setRequiredFeatureLevel(() -> 4);
+        var peer = new Address("old-node", 7000);
+        var channel = new EmbeddedChannel();
+
+        handshake.checkFeatureLevel(channel, new Greeting(Rpc.MINIMUM_FEATURE_LEVEL, 1, peer, peer.port(), peer));
+        assertThatThrownBy(() -> handshake.checkFeatureLevel(channel, new Greeting(4, 1, peer, peer.port(), peer)))
+                .hasMessageContainingAll("old-node:7000 runs release 0.4", "requires featureLevel=5")
+                .matches(failure -> ServiceException.hasCode(failure, RpcError.FEATURE_LEVEL_UNSUPPORTED));
+        assertThatThrownBy(() -> handshake.checkFeatureLevel(channel, null)).hasMessageContaining("runs release 0.1");
     }
 
     private String callVersion(int version) {

@@ -3,6 +3,7 @@ package io.sentinelsync.server;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeTombstone;
 import io.sentinelsync.cluster.metadata.Role;
@@ -117,7 +118,10 @@ public final class ServiceNode implements AutoCloseable {
         member.awaitMembership(onFatalError, () -> {
             if (metadata.getClusterId() != 0) {
                 StartupRoutes.addRoutes(router, metadata, status);
-                if (config.cluster().roles().contains(Role.REPLICATOR)) {
+                // Below the minimum level this node can still be refused, and its previous release must then read the
+                // spool.
+                if (config.cluster().roles().contains(Role.REPLICATOR)
+                        && metadata.getView().isEnabled(FeatureLevel.MINIMUM)) {
                     provisionalSpool.set(new ProvisionalSpool(config, member, meters, unguardedSource));
                 }
             }

@@ -16,18 +16,18 @@ import java.util.Map;
 public final class NodeReleases {
     /** The earlier releases. bin/test builds each commit in advance. */
     public enum Release {
-        VERSION_0_1("f8019b9", FeatureLevel.LEVEL_1),
-        VERSION_0_2("36bac1b", FeatureLevel.LEVEL_2),
-        VERSION_0_3("c0bc2ce", FeatureLevel.LEVEL_3),
-        VERSION_0_4("7764389", FeatureLevel.LEVEL_4),
-        VERSION_0_5("06f8aff", FeatureLevel.LEVEL_5);
+        VERSION_0_1("f8019b9", 1),
+        VERSION_0_2("36bac1b", 2),
+        VERSION_0_3("c0bc2ce", 3),
+        VERSION_0_4("7764389", 4),
+        VERSION_0_5("06f8aff", 5);
 
         private final String commit;
         private final int featureLevel;
 
-        Release(String commit, FeatureLevel featureLevel) {
+        Release(String commit, int featureLevel) {
             this.commit = commit;
-            this.featureLevel = featureLevel.value();
+            this.featureLevel = featureLevel;
         }
 
         public FeatureLevel getFeatureLevel() {

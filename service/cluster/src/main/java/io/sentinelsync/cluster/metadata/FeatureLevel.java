@@ -20,13 +20,15 @@ public record FeatureLevel(@JsonValue int value) {
 
     public static final FeatureLevel LEVEL_2 = new FeatureLevel(2);
 
-    public static final FeatureLevel LEVEL_3 = new FeatureLevel(3);
-
-    public static final FeatureLevel LEVEL_4 = new FeatureLevel(4);
-
     public static final FeatureLevel LEVEL_5 = new FeatureLevel(5);
 
     public static final FeatureLevel LEVEL_6 = new FeatureLevel(6);
+
+    /**
+     * The lowest level at which this release runs its services. Formats up to this level need no check before they are written. Data of
+     * lower levels still opens, and a starting node raises the level of such metadata.
+     */
+    public static final FeatureLevel MINIMUM = new FeatureLevel(Rpc.MINIMUM_FEATURE_LEVEL);
 
     /** The highest level that this release supports. */
     public static final FeatureLevel LATEST = new FeatureLevel(Rpc.SUPPORTED_FEATURE_LEVEL);

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * Replaces the record of a removed node. Metadata with neither of the two lacks the node's registration, as after a restore from an
- * old disk. Coordinators below feature level 5 write no tombstone.
+ * old disk. Metadata below feature level 5 can lack the tombstones of removed nodes.
  */
 public record NodeTombstone(NodeId id) {
     public static final MetadataTable<NodeTombstone> TABLE =
@@ -20,7 +20,7 @@ public record NodeTombstone(NodeId id) {
             return Optional.empty();
         }
         return Optional.of(
-                metadata.get(TABLE.getKey(nodeId)).isPresent() || !metadata.isEnabled(FeatureLevel.LEVEL_5)
+                metadata.get(TABLE.getKey(nodeId)).isPresent()
                         ? new ServiceException(ClusterError.NODE_REMOVED, "It was removed from the cluster.")
                         : new ServiceException(ClusterError.NODE_NOT_FOUND, """
                                 The metadata has lost the registration of nodeId=%s, as it does after a restore from old disks. \

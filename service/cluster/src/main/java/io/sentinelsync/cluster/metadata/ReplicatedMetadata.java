@@ -96,6 +96,11 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         return MetadataFile.readFile(directory.resolve(COPY_FILE_NAME)).image().clusterId();
     }
 
+    /** Returns the copy in {@code directory}, which is empty if it is missing or damaged. Changes no file. */
+    public static MetadataView readStoredView(Path directory) throws IOException {
+        return MetadataFile.readFile(directory.resolve(COPY_FILE_NAME)).image().view();
+    }
+
     @Override
     public boolean isCoordinator() {
         return server.isLeader();

@@ -54,12 +54,15 @@ public final class ClusterNode implements AutoCloseable {
     private final MetadataEventLog eventLog;
     private final PlacementController placement;
     private final FeatureLevelController featureLevels;
+    private final MinimumLevelGuard levelGuard;
     private final BudgetSampler budgetSampler;
 
     private ClusterNode(ClusterSettings settings, Rpc rpc, MeterRegistry meters) {
         this.settings = settings;
         this.rpc = rpc;
         this.meters = meters;
+        levelGuard = new MinimumLevelGuard(settings, rpc);
+        checkStoredLevel();
         List<Member> founders = FoundingGuard.prepareStart(settings);
         isRejoining = !founders.equals(settings.founders());
         var stateProvider = new MetadataStateProvider();
@@ -71,10 +74,7 @@ public final class ClusterNode implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             raftHost.close();
             Throwables.throwIfUnchecked(e);
-            throw new ServiceException(
-                    ClusterError.DISK_FAILED,
-                    "Cannot read dataDirectory=%s: %s".formatted(settings.dataDirectory(), e),
-                    e);
+            throw createReadError(e);
         }
         stateProvider.view = metadata::getView;
         liveness = new HeartbeatLiveness(
@@ -157,9 +157,30 @@ public final class ClusterNode implements AutoCloseable {
         raftHost.close();
     }
 
+    /** Refuses a start beside an unsupported release before any file changes. A node without a copy has no data to protect. */
+    private void checkStoredLevel() {
+        try {
+            MetadataView stored = ReplicatedMetadata.readStoredView(settings.getMetadataDirectory());
+            if (MinimumLevelGuard.isBelowMinimum(stored)) {
+                levelGuard.checkCopy(stored);
+            }
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
+    }
+
+    private ServiceException createReadError(Exception cause) {
+        return new ServiceException(
+                ClusterError.DISK_FAILED,
+                "Cannot read dataDirectory=%s: %s".formatted(settings.dataDirectory(), cause),
+                cause);
+    }
+
     /** Returns false if the metadata has no quorum. */
     private boolean tryRegister() {
         try {
+            awaitResult(metadata.readLatest());
+            levelGuard.checkLatest(metadata.getView());
             registerNode();
             return true;
         } catch (ServiceException e) {
@@ -211,6 +232,7 @@ public final class ClusterNode implements AutoCloseable {
 
     private void joinCluster(Runnable onMissingQuorum) {
         for (boolean isFirstAttempt = true; !tryRegister(); isFirstAttempt = false) {
+            levelGuard.checkCopy(metadata.getView());
             if (isFirstAttempt) {
                 onMissingQuorum.run();
             }

@@ -45,7 +45,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
                     reader -> new Heartbeat(reader.readLong(), reader.readString(), reader.readBoolean())),
             RpcMethod.ACKNOWLEDGEMENT);
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(450);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+    static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_HEARTBEATS_PER_TICK = 20;
     private static final int MAX_HEARTBEATS_FROM_GATEWAY_PER_TICK = 3;

@@ -58,7 +58,8 @@ public final class Membership {
     }
 
     /**
-     * Adds or refreshes the record of a starting node. The cluster's first registration also records the founders.
+     * Adds or refreshes the record of a starting node. The cluster's first registration also records the founders. A
+     * cluster below the minimum feature level is raised to it, so the caller first runs {@link MinimumLevelGuard#checkLatest}.
      *
      * @param reachableNodeIds the nodes that are known to run with intact logs; read only if the node drops the replicator role
      */
@@ -79,6 +80,8 @@ public final class Membership {
                         NodeRecord.TABLE.getKey(founder.id()),
                         NodeRecord.createActive(founder.id(), founder.address(), settings.zone(), Set.of()));
             }
+        } else if (MinimumLevelGuard.isBelowMinimum(metadataView)) {
+            changes.put(FeatureLevel.KEY, FeatureLevel.MINIMUM);
         }
         var record = NodeRecord.createActive(settings.nodeId(), address, settings.zone(), settings.roles());
         for (NodeRecord existing : metadataView.list(NodeRecord.TABLE)) {
@@ -101,7 +104,7 @@ public final class Membership {
                 record = existing.lifecycle() == NodeLifecycle.REMOVING
                         ? existing.withSupportedFeatureLevel(FeatureLevel.LATEST)
                         : record.withLifecycle(existing.lifecycle()).withFailed(existing.failed());
-                if (!existing.awaitsRegistration() && metadataView.isEnabled(FeatureLevel.LEVEL_3)) {
+                if (!existing.awaitsRegistration()) {
                     record = record.withRestartSequence(computeNextRestartSequence(metadataView));
                 }
             }

@@ -41,24 +41,24 @@ class FeatureLevelTest {
 
     @Test
     void onlyCoordinatorRaisesLevelOnceEveryNodeSupportsIt() {
-        NodeRecord earlier = other.withSupportedFeatureLevel(FeatureLevel.LEVEL_1);
+        NodeRecord earlier = other.withSupportedFeatureLevel(FeatureLevel.MINIMUM);
 
-        assertThat(runStep(true, self, earlier).getFeatureLevel()).isEqualTo(FeatureLevel.LEVEL_1);
+        assertThat(runStep(true, self, earlier).getFeatureLevel()).isEqualTo(FeatureLevel.MINIMUM);
         assertThat(runStep(true, self, earlier.withFailed(true)).getFeatureLevel())
-                .isEqualTo(FeatureLevel.LEVEL_1);
-        assertThat(runStep(false, self, other).getFeatureLevel()).isEqualTo(FeatureLevel.LEVEL_1);
+                .isEqualTo(FeatureLevel.MINIMUM);
+        assertThat(runStep(false, self, other).getFeatureLevel()).isEqualTo(FeatureLevel.MINIMUM);
         assertThat(runStep(true, self, other.withSupportedFeatureLevel(NEXT_LEVEL))
                         .getFeatureLevel())
                 .isEqualTo(FeatureLevel.LATEST);
     }
 
     @Test
-    void nodeRestoresSupportedLevelThatEarlierReleaseErased() {
-        NodeRecord erased = Json.MAPPER.convertValue(
-                Json.MAPPER.<ObjectNode>valueToTree(self).without("supportedFeatureLevel"), NodeRecord.class);
-        assertThat(erased.supportedFeatureLevel()).isEqualTo(FeatureLevel.LEVEL_1);
+    void keepsMinimumLevelUntilNodeOfFirstReleaseHasRegisteredAgain() {
+        NodeRecord stored = Json.MAPPER.convertValue(
+                Json.MAPPER.<ObjectNode>valueToTree(other).without("supportedFeatureLevel"), NodeRecord.class);
 
-        assertThat(runStep(false, erased).list(NodeRecord.TABLE)).containsExactly(self);
+        assertThat(stored.supportedFeatureLevel()).isEqualTo(FeatureLevel.LEVEL_1);
+        assertThat(runStep(true, self, stored).getFeatureLevel()).isEqualTo(FeatureLevel.MINIMUM);
     }
 
     @Test
@@ -129,8 +129,9 @@ class FeatureLevelTest {
 
     private MetadataView runStep(boolean isCoordinator, NodeRecord... nodes) {
         var changes = new MetadataChanges();
+        changes.put(FeatureLevel.KEY, FeatureLevel.MINIMUM);
         List.of(nodes).forEach(node -> changes.put(NodeRecord.TABLE.getKey(node.id()), node));
-        FeatureLevelController.planStep(self.id(), isCoordinator, MetadataView.EMPTY.applyChanges(1, changes), changes);
+        FeatureLevelController.planStep(isCoordinator, MetadataView.EMPTY.applyChanges(1, changes), changes);
         return MetadataView.EMPTY.applyChanges(2, changes);
     }
 

@@ -42,17 +42,15 @@ class MembershipTest {
     }
 
     @Test
-    void numbersNoRestartBelowFeatureLevelThree() {
+    void raisesEarlierMetadataToMinimumLevelWhileOtherNodesAreAbsent() {
         registerNode(0);
         var changes = new MetadataChanges();
-        changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_2);
+        changes.remove(FeatureLevel.KEY);
         metadata = metadata.applyChanges(metadata.getVersion() + 1, changes);
 
         registerNode(0);
 
-        assertThat(metadata.list(NodeRecord.TABLE))
-                .extracting(NodeRecord::restartSequence)
-                .containsOnly(0L);
+        assertThat(metadata.getFeatureLevel()).isEqualTo(FeatureLevel.MINIMUM);
     }
 
     @Test

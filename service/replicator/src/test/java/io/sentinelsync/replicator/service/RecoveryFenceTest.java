@@ -35,10 +35,8 @@ class RecoveryFenceTest {
 
     @Test
     void publishesOnlyAboveClockAtLevelFour() {
-        assertThat(createFence(new FakeMetadata(FeatureLevel.LEVEL_4))
-                        .findLowerBoundId(true)
-                        .orElse(CLOCK_ID))
-                .isEqualTo(CLOCK_ID);
+        assertThat(createFence(new FakeMetadata(new FeatureLevel(4))).findLowerBoundId(true))
+                .hasValue(CLOCK_ID);
     }
 
     @Test
