@@ -3,6 +3,7 @@ package io.sentinelsync.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.integration.NodeReleases.Release;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Passes every JSON record between this release and each earlier one, in both directions. */
+/** Passes every JSON record from each earlier release to this one, and back to the release that can run beside it. */
 class JsonCompatibilityIT {
     private static final Path CURRENT_LIBRARIES =
             Path.of(System.getProperty("project.root"), "tools/commands/target/lib");
@@ -21,16 +22,10 @@ class JsonCompatibilityIT {
         try (var current = new ReleaseRecords(CURRENT_LIBRARIES);
                 var earlier = new ReleaseRecords(release.buildLibraries())) {
             List<String> failures = listFailures("upgrade", earlier, current);
-            failures.addAll(listFailures("downgrade", current, earlier));
-            if (release == Release.VERSION_0_1) {
-                // This release reads only a single audience. A deployment refuses any other token policy at its level.
-                assertThat(failures)
-                        .hasSize(2)
-                        .allSatisfy(failure ->
-                                assertThat(failure).startsWith("downgrade").contains("[\"audience\"]"));
-            } else {
-                assertThat(failures).isEmpty();
+            if (release.getFeatureLevel().isAtLeast(FeatureLevel.MINIMUM)) {
+                failures.addAll(listFailures("downgrade", current, earlier));
             }
+            assertThat(failures).isEmpty();
         }
     }
 

@@ -67,6 +67,10 @@ public final class NodeReleases {
         replaceLink(nodeIndex, previousLibraries);
     }
 
+    public void selectRelease(int nodeIndex, Release release) throws IOException {
+        replaceLink(nodeIndex, release.buildLibraries());
+    }
+
     public void selectCurrent(int nodeIndex) {
         replaceLink(nodeIndex, PROJECT_ROOT.resolve("tools/commands/target/lib"));
     }

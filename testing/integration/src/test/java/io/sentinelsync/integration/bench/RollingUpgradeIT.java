@@ -15,25 +15,36 @@ import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.integration.NodeReleases;
 import io.sentinelsync.localcluster.JsonAdminClient;
+import io.sentinelsync.source.MongoServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** Replaces real processes of an earlier release one by one, under checked load. */
+/** Replaces real processes of the previous release one by one, under checked load. */
 class RollingUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    @ParameterizedTest
-    @EnumSource
-    void upgradesWithoutViolationOrResnapshot(NodeReleases.Release previous) throws Exception {
-        var releases = new NodeReleases(directory, previous);
+    @Test
+    void upgradesOnSimulator() throws Exception {
+        upgradeWithoutViolationOrResnapshot(UnaryOperator.identity());
+    }
+
+    @Test
+    void upgradesOnMongoDb() throws Exception {
+        try (MongoServer mongo = MongoServer.startReplicaSet(Files.createDirectory(directory.resolve("mongo")))) {
+            upgradeWithoutViolationOrResnapshot(settings -> settings.setMongoSource(mongo.getUri(), "bench"));
+        }
+    }
+
+    private void upgradeWithoutViolationOrResnapshot(UnaryOperator<BenchSettings> sourceSelector) throws Exception {
+        var releases = new NodeReleases(directory, NodeReleases.Release.VERSION_0_5);
         String workload = BenchWorkloads.extendLightLoad("""
                 duration_s: 40
                 events:
@@ -57,10 +68,10 @@ class RollingUpgradeIT {
             }
         };
 
-        RunResult result = Benchmark.measureWorkload(
-                new BenchSettings(new WorkloadFile("light-load.yaml", workload, Overrides.NONE), directory)
-                        .setClusterEditor(releases::applyTo)
-                        .setListener(upgrade));
+        RunResult result = Benchmark.measureWorkload(sourceSelector
+                .apply(new BenchSettings(new WorkloadFile("light-load.yaml", workload, Overrides.NONE), directory))
+                .setClusterEditor(releases::applyTo)
+                .setListener(upgrade));
 
         Report report = ReportBuilder.createReport(result);
         String summary = report.formatSummary() + "\nLogs: " + directory;

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -38,9 +39,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 abstract class UpgradeScenarios extends FaultClusterFixture {
     private static final int NOTE_COUNT = 200;
 
-    private final Release previous;
+    final Release previous;
     private final String refusalCode;
-    private NodeReleases releases;
+    NodeReleases releases;
     private int initialOperationCount;
 
     /** {@code refusalCode} is the error with which {@code previous} refuses the data of a later feature level. */
@@ -56,69 +57,38 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
         return releases.applyTo(super.createSettings(directory));
     }
 
+    @BeforeAll
+    void writeNotes() {
+        IntStream.range(0, NOTE_COUNT).forEach(index -> writeNote("note-" + index, "content-" + index));
+    }
+
     @BeforeEach
     void recordOperationCount() {
         initialOperationCount = confirmEdit().operationCount();
     }
 
-    /** No earlier release records the cluster's database, and its nodes send their stamps to the first node. */
+    /** The first node starts last, and on a copy of the database. Releases before 0.3 did not record the cluster's database. */
     @Test
-    @Order(0)
-    void refusesFirstUpgradedNodeWithEmptyDatabaseOrCopy() throws IOException {
+    @Order(2)
+    void opensDataOfPreviousReleaseAfterCrashOfAllNodes() throws IOException {
         var sources = new SourceConfigurations(cluster);
         List<NodeId> firstNode = listNodes().subList(0, 1);
         String uri = cluster.getDescriptor().sourceUri();
-        releases.selectCurrent(0);
         try (MongoClient client = MongoClients.create(uri)) {
-            SourceConfigurations.copyDatabase(database, client.getDatabase("copy"));
-            for (String name : List.of("empty", "copy")) {
-                List<Document> sentinels = SourceConfigurations.readSentinels(client.getDatabase(name));
-                sources.restartNodes(firstNode, uri, name);
-
-                sources.checkOnlyNodeRefused(firstNode.get(0), "/" + name);
-                listNodes().forEach(node -> confirmEdit());
-                assertThat(SourceConfigurations.readSentinels(client.getDatabase(name)))
-                        .isEqualTo(sentinels);
-            }
-        } finally {
-            releases.selectPrevious(0);
-            sources.restartNodes(firstNode, uri, database.getName());
+            SourceConfigurations.copyDatabase(database, client.getDatabase("outdated"));
         }
-        assertThat(countResnapshots()).isZero();
-    }
-
-    @Test
-    @Order(1)
-    void servesWithMixedReleasesAndRollsBackBeforeLevelIsRaised() {
-        IntStream.range(0, NOTE_COUNT).forEach(index -> writeNote("note-" + index, "content-" + index));
-        recordOperationCount();
-        assertThat(readFeatureLevel()).isEqualTo(previous.getFeatureLevel());
-
-        releases.selectCurrent(0);
-        releases.selectCurrent(1);
-        restartNodes(listNodes().subList(0, 2));
-        waitForLevel(previous.getFeatureLevel());
-        confirmEditOnEveryNode();
-
-        // Without the third node, the upgraded nodes lead every group and write everything that is stored.
-        cluster.stopNode(listNodes().get(2));
         confirmEdit();
-        releases.selectPrevious(0);
-        releases.selectPrevious(1);
-        restartNodes(listNodes());
-
-        assertThat(readFeatureLevel()).isEqualTo(previous.getFeatureLevel());
-        checkContinuity();
-    }
-
-    @Test
-    @Order(2)
-    void opensDataOfPreviousReleaseAfterCrashOfAllNodes() {
         listNodes().forEach(cluster::killNode);
         writeNote("written-while-stopped", "content");
 
         IntStream.range(0, 3).forEach(releases::selectCurrent);
-        startNodes(listNodes());
+        startNodes(listNodes().subList(1, 3));
+        confirmEdit();
+        assertThat(readFeatureLevel()).isEqualTo(FeatureLevel.MINIMUM);
+
+        sources.restartNodes(firstNode, uri, "outdated");
+        sources.checkOnlyNodeRefused(firstNode.get(0), "/outdated");
+        sources.restartNodes(firstNode, uri, database.getName());
         waitForLevel(FeatureLevel.LATEST);
         checkContinuity();
 
@@ -173,7 +143,7 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
         assertThat(checkpoint.operationCount() - initialOperationCount).isLessThan(20);
     }
 
-    private static Map<Path, HashCode> hashFiles(Path directory) throws IOException {
+    static Map<Path, HashCode> hashFiles(Path directory) throws IOException {
         Map<Path, HashCode> hashes = new TreeMap<>();
         for (Path file : MoreFiles.fileTraverser().breadthFirst(directory)) {
             if (Files.isRegularFile(file)) {
@@ -183,30 +153,30 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
         return hashes;
     }
 
-    private void restartNodes(List<NodeId> nodeIds) {
+    void restartNodes(List<NodeId> nodeIds) {
         nodeIds.forEach(cluster::killNode);
         startNodes(nodeIds);
     }
 
     /** Release 0.1.0 reports no level. */
-    private FeatureLevel readFeatureLevel() {
+    FeatureLevel readFeatureLevel() {
         return new FeatureLevel(
                 cluster.getAdmin().getStatus().path("featureLevel").asInt(1));
     }
 
-    private void waitForLevel(FeatureLevel level) {
+    void waitForLevel(FeatureLevel level) {
         cluster.getAdmin()
                 .waitForStatus(TIMEOUT, status -> status.path("featureLevel").asInt() == level.value());
     }
 
-    private Checkpoint confirmEditOnEveryNode() {
+    Checkpoint confirmEditOnEveryNode() {
         cluster.waitUntilServing(TIMEOUT);
-        // This row is compressed from feature level 3 on. An earlier release would send those bytes to the client.
+        // This row is compressed from feature level 3 on.
         writeNote("compressible", UUID.randomUUID().toString().repeat(20));
         return listNodes().stream().map(node -> confirmEdit()).toList().get(2);
     }
 
-    private void checkContinuity() {
+    void checkContinuity() {
         Checkpoint checkpoint = confirmEditOnEveryNode();
         assertThat(checkpoint.rows()).hasSizeGreaterThan(NOTE_COUNT);
         assertThat(checkpoint.operationCount() - initialOperationCount)
