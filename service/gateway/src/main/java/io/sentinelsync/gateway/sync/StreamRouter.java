@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.sync;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -23,7 +24,7 @@ import java.util.Map;
  * change. Without that wait, a stream that is stalled, or has not noticed a restore of the source, could complete a
  * high checkpoint that lacks a write which the other stream has confirmed. Meanwhile the client receives nothing,
  * because the rules of its previous stream no longer apply to it. A client that connects with another stream's buckets
- * waits in the same way, and so does one that returns to a stream which its answer may have bypassed.
+ * waits in the same way.
  */
 final class StreamRouter {
     /** How long a connect or a checkpoint request waits for a stream to which its user is not routed. */
@@ -39,6 +40,9 @@ final class StreamRouter {
     private volatile RuleSetRecord routing;
     private SentinelEpoch epoch = SentinelEpoch.NONE;
     private long metadataVersion = -1;
+
+    /** Whether every leader checks the catalog before it publishes above a fence. One of feature level 5 does not. */
+    private boolean areLiftsChecked;
 
     StreamRouter(
             RuleSetRecord routing,
@@ -78,6 +82,7 @@ final class StreamRouter {
         }
         metadataVersion = metadata.getVersion();
         epoch = SentinelEpoch.readFrom(metadata);
+        areLiftsChecked = metadata.isEnabled(FeatureLevel.LEVEL_6);
         RuleSetRecord latest = metadata.get(RuleSetRecord.TABLE.getKey(name)).orElse(routing);
         if (latest.equals(routing) && !views.isEmpty()) {
             updateRules(metadata);
@@ -126,11 +131,11 @@ final class StreamRouter {
 
     /**
      * Returns whether the session's user can hold an answer that bypassed {@code routedView}, and that no catalog check of that
-     * stream has followed. A stream lifts its fence without a check, and the lifted fence stays in the metadata.
+     * stream has followed. Only a leader of feature level 5 publishes above a fence without a check. The lifted fence stays in the metadata.
      */
     boolean mayHaveBypassed(Session session, StreamView routedView) {
         StreamFence fence = epoch.findFence(routedView.getStreamId()).orElse(null);
-        if (fence == null) {
+        if (fence == null || areLiftsChecked) {
             return false;
         }
         if (routing.getPossibleStreams(session.getUserKey()).size() > 1) {

@@ -201,7 +201,7 @@ final class AnswerGate {
     void startCheckIfDue(SentinelId lastSentinel, long nowNanos) {
         // Only a successful check ends a stall, during which no checkpoint covers further requests.
         if (check != null
-                || sequencer.getState() != StreamState.STREAMING
+                || (sequencer.getState() != StreamState.STREAMING && !sequencer.hasCoveredRequests(0))
                 || !(hasUncheckedRequests() || isAdvanceCheckDue || failures.getLastReason() != null)
                 || !failures.isRetryDue(nowNanos)) {
             return;
@@ -339,7 +339,7 @@ final class AnswerGate {
         }
         String message = """
                 Checkpoint requests wait for the scan of collection=%s, which a rename or truncation may have changed \
-                without events. Checkpoints continue. Remedy: wait for the scan, or raise \
+                without events. Checkpoints continue unless the stream was fenced. Remedy: wait for the scan, or raise \
                 replicator.scan_bytes_per_second if it is set.\
                 """.formatted(awaited.iterator().next());
         return Reason.of(ReplicatorError.COLLECTION_SCAN_PENDING, message);

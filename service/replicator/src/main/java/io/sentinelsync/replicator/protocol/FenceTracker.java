@@ -50,7 +50,7 @@ final class FenceTracker {
             // the next fence, each time.
             barriers.issueBarrier(Math.max(counter, barriers.getCounterAtIssue()), nowNanos);
         }
-        if (clearedGeneration >= (counter <= fence.ceiling() ? fence.generation() - 1 : fence.generation())) {
+        if (clearedGeneration >= computeGenerationBelow(fence, counter)) {
             return true;
         }
         // A lift before the stream has reached the fence would replace the barrier that it still awaits.
@@ -58,6 +58,20 @@ final class FenceTracker {
         // The lift becomes known with a sentinel event.
         barriers.requestSentinelEvent();
         return false;
+    }
+
+    /**
+     * Returns the generation of the last fence below {@code counter}. Returns 0 if there is none, or if {@code
+     * publishedCheckpointId} shows that a leader has passed that fence already.
+     */
+    static long findPassedGeneration(@Nullable StreamFence fence, long counter, long publishedCheckpointId) {
+        return fence == null || publishedCheckpointId > fence.getMaxCheckpointId()
+                ? 0
+                : computeGenerationBelow(fence, counter);
+    }
+
+    private static long computeGenerationBelow(StreamFence fence, long counter) {
+        return counter <= fence.ceiling() ? fence.generation() - 1 : fence.generation();
     }
 
     /** Returns the fence that has prevented the last checkpoint, unless it is lifted already. */

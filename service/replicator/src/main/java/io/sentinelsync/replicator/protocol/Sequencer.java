@@ -39,7 +39,7 @@ final class Sequencer {
     private final String ruleSet;
     private final IndexOverlay index;
     private final Consumer<ObservedRequest> answerListener;
-    private final List<ObservedRequest> unansweredRequests = new ArrayList<>();
+    private final Deque<ObservedRequest> unansweredRequests = new ArrayDeque<>();
 
     /** The requests that a checkpoint covers, in ascending order, until {@link #answerRequests}. */
     private final Deque<ObservedRequest> coveredRequests = new ArrayDeque<>();
@@ -55,6 +55,13 @@ final class Sequencer {
     private long loggedCheckpointId;
     private boolean hasDataToPublish;
     private long highestCounter;
+
+    /** The stream has noticed every change without events that precedes the sentinel event with this checkpoint counter. */
+    private long checkedCounter;
+
+    /** A deferred checkpoint waits until {@link #checkedCounter} reaches this value, as a request of that bump would. */
+    private long awaitedCheckCounter;
+
     private long resnapshotCount;
     private long changeCount;
     private long operationCount;
@@ -144,10 +151,10 @@ final class Sequencer {
     }
 
     /**
-     * Makes the sentinel event that was just observed a checkpoint, which also ends a snapshot (I4). Returns false if
-     * its ID does not cover every operation or is not above {@code checkpointLowerBound}; a later event then does.
+     * Returns whether the sentinel event that was just observed can become a checkpoint (I4). It cannot if its ID does not
+     * cover every operation or is not above {@code checkpointLowerBound}; a later event then does.
      */
-    boolean createCheckpoint(long checkpointLowerBound) {
+    boolean admitCheckpoint(long checkpointLowerBound) {
         long id = CheckpointIds.fromCounter(highestCounter);
         if (id <= checkpointLowerBound) {
             // A client may already hold this ID from a retired stream, so an answer with it could be early.
@@ -155,19 +162,26 @@ final class Sequencer {
             coveredRequests.clear();
             return false;
         }
-        if (lastOpId > id) {
-            return false;
-        }
-        checkpointId = id;
-        state = StreamState.STREAMING;
-        hasDataToPublish = lastOpId > loggedCheckpointId;
-        coveredRequests.addAll(unansweredRequests);
-        unansweredRequests.clear();
-        return true;
+        return lastOpId <= id;
     }
 
-    /** Adds the covered requests of the sentinel events through {@code checkpointCounter} to the next entry. */
+    /** Makes the admitted sentinel event with {@code checkpointCounter} a checkpoint, which also ends a snapshot. */
+    void createCheckpoint(long checkpointCounter) {
+        checkpointId = CheckpointIds.fromCounter(checkpointCounter);
+        state = StreamState.STREAMING;
+        hasDataToPublish = lastOpId > loggedCheckpointId;
+        while (!unansweredRequests.isEmpty() && unansweredRequests.element().checkpointId() <= checkpointId) {
+            coveredRequests.add(unansweredRequests.remove());
+        }
+        answerRequests(checkedCounter);
+    }
+
+    /**
+     * Reports that the stream has noticed every change before the sentinel event with {@code checkpointCounter}, and adds the
+     * covered requests through that event to the next entry.
+     */
     void answerRequests(long checkpointCounter) {
+        checkedCounter = Math.max(checkedCounter, checkpointCounter);
         long lastId = CheckpointIds.fromCounter(checkpointCounter);
         while (!coveredRequests.isEmpty() && coveredRequests.element().checkpointId() <= lastId) {
             answerListener.accept(coveredRequests.element());
@@ -176,10 +190,19 @@ final class Sequencer {
         }
     }
 
-    /** Returns whether a covered request has a sentinel event after {@code checkpointCounter}. */
+    /** Returns whether a covered request, or a deferred checkpoint, awaits a check that follows {@code checkpointCounter}. */
     boolean hasCoveredRequests(long checkpointCounter) {
-        return !coveredRequests.isEmpty()
-                && coveredRequests.getLast().checkpointId() > CheckpointIds.fromCounter(checkpointCounter);
+        return awaitedCheckCounter > Math.max(checkedCounter, checkpointCounter)
+                || (!coveredRequests.isEmpty()
+                        && coveredRequests.getLast().checkpointId() > CheckpointIds.fromCounter(checkpointCounter));
+    }
+
+    void setAwaitedCheckCounter(long checkpointCounter) {
+        awaitedCheckCounter = checkpointCounter;
+    }
+
+    long getCheckedCounter() {
+        return checkedCounter;
     }
 
     /** Stops publishing. A checkpoint that is not yet logged is withdrawn, because it may follow an unreported drop. */

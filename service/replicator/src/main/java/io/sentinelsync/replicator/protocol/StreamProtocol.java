@@ -55,6 +55,7 @@ public final class StreamProtocol {
     private final SourceContact contact;
     private final BarrierScheduler barriers;
     private final FenceTracker fences;
+    private final CheckpointGate checkpoints;
     private final DataLossGate dataLossGate;
     private final EntryAppender entries;
     private final SnapshotScanner scanner;
@@ -98,6 +99,7 @@ public final class StreamProtocol {
         contact = new SourceContact(stallTimeoutNanos, nowNanos);
         barriers = new BarrierScheduler(streamId, random, effects);
         fences = new FenceTracker(streamId, barriers);
+        checkpoints = new CheckpointGate(sequencer);
         dataLossGate = new DataLossGate(sequencer);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
         entries = new EntryAppender(settings, sequencer, position, scanner, log, effects, () -> this.limits, nowNanos);
@@ -321,7 +323,8 @@ public final class StreamProtocol {
 
     /** Returns the fence that the caller must lift in the metadata before the stream can publish. */
     public @Nullable StreamFence getFenceToLift() {
-        return fences.getFenceToLift();
+        // An event above the next fence would replace the proposal, and need another check.
+        return checkpoints.hasProposal() ? null : fences.getFenceToLift();
     }
 
     /** Returns whether a barrier of this leader has returned, with a counter that shows no damage. */
@@ -426,23 +429,15 @@ public final class StreamProtocol {
             return;
         }
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
-        if (!areCheckpointsPaused
-                && scanner.allowsCheckpoint(nowNanos)
-                && admitCheckpoint(event.knownEpoch(), sentinel.getCheckpointCounter(), nowNanos)
-                && sequencer.createCheckpoint(checkpointLowerBound)) {
+        long counter = sentinel.getCheckpointCounter();
+        if (allowsCheckpoint(nowNanos)
+                && admitCheckpoint(event.knownEpoch(), counter, nowNanos)
+                && sequencer.admitCheckpoint(checkpointLowerBound)) {
+            checkpoints.proposeCheckpoint(FenceTracker.findPassedGeneration(
+                    event.knownEpoch().findFence(streamId).orElse(null), counter, sequencer.getLoggedCheckpointId()));
             scanner.answerWithoutCheck();
-            boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
-            if (isFirstOfTerm) {
-                hasPublishedOwnBarrier = true;
-                log.addCommitAction(effects::confirmRecovery);
-            }
-            if (!isStreaming) {
-                log.recordOnCommit(scanner.describeCompletion());
-            }
-            if (isFirstOfTerm || !isStreaming || isAtOrBelowLowerBound()) {
-                entries.appendEntry(nowNanos);
-            }
         }
+        publishCheckpoint(nowNanos);
         if (!entries.hasAppended() && !isStreaming) {
             // The hash chain rejects a deposed leader only after an entry of its successor. A scan that finds no
             // difference
@@ -454,6 +449,32 @@ public final class StreamProtocol {
         }
         mergeChunks(nowNanos);
         startReads(sentinel, nowNanos);
+    }
+
+    private boolean allowsCheckpoint(long nowNanos) {
+        return !areCheckpointsPaused && scanner.allowsCheckpoint(nowNanos);
+    }
+
+    /** Publishes the proposed checkpoint, unless it still waits for a catalog check. */
+    private void publishCheckpoint(long nowNanos) {
+        if (checkpoints.hasProposal() && !allowsCheckpoint(nowNanos)) {
+            checkpoints.withdrawProposal();
+        }
+        boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
+        if (!checkpoints.hasProposal() || !checkpoints.publishProposal(checkpointLowerBound)) {
+            return;
+        }
+        boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
+        if (isFirstOfTerm) {
+            hasPublishedOwnBarrier = true;
+            log.addCommitAction(effects::confirmRecovery);
+        }
+        if (!isStreaming) {
+            log.recordOnCommit(scanner.describeCompletion());
+        }
+        if (isFirstOfTerm || !isStreaming || isAtOrBelowLowerBound()) {
+            entries.appendEntry(nowNanos);
+        }
     }
 
     /** Asks both gates, so that one check for lost data serves the publication and the lift of the fence. */
@@ -511,6 +532,7 @@ public final class StreamProtocol {
         mergeChunks(nowNanos);
         scanner.answerRequests();
         rescanReplacedCollections(nowNanos);
+        publishCheckpoint(nowNanos);
         if (suspension == null && !areScansPaused) {
             scanner.startComparisons(limits);
         }
@@ -598,6 +620,7 @@ public final class StreamProtocol {
         stall = stall != null ? stall : contact.findStall(nowNanos);
         stall = stall != null ? stall : scanner.findStall(nowNanos);
         // A stall lets the caller verify a recovery by disks alone, which a leader that can still publish must not do.
-        return stall != null || !hasPublishedOwnBarrier ? stall : scanner.findAnswerStall(nowNanos);
+        boolean canPublishFirstCheckpoint = !hasPublishedOwnBarrier && !checkpoints.hasProposal();
+        return stall != null || canPublishFirstCheckpoint ? stall : scanner.findAnswerStall(nowNanos);
     }
 }

@@ -44,7 +44,7 @@ class SequencerTest {
     @BeforeEach
     void publishFirstCheckpoint() {
         observeSentinel(10);
-        sequencer.createCheckpoint(0);
+        createCheckpoint(0);
     }
 
     @Test
@@ -56,11 +56,11 @@ class SequencerTest {
         }
 
         observeSentinel(11, REQUEST);
-        assertThat(sequencer.createCheckpoint(0)).isFalse();
+        assertThat(createCheckpoint(0)).isFalse();
         assertThat(takeAnswers()).isEmpty();
 
         observeSentinel(12);
-        assertThat(sequencer.createCheckpoint(0)).isTrue();
+        assertThat(createCheckpoint(0)).isTrue();
         assertThat(takeAnswers()).containsExactly(new ObservedRequest(1, 2, CheckpointIds.fromCounter(11)));
     }
 
@@ -69,9 +69,9 @@ class SequencerTest {
         long checkpointLowerBound = CheckpointIds.fromCounter(11);
 
         observeSentinel(11, REQUEST);
-        assertThat(sequencer.createCheckpoint(checkpointLowerBound)).isFalse();
+        assertThat(createCheckpoint(checkpointLowerBound)).isFalse();
         observeSentinel(12);
-        assertThat(sequencer.createCheckpoint(checkpointLowerBound)).isTrue();
+        assertThat(createCheckpoint(checkpointLowerBound)).isTrue();
 
         assertThat(takeAnswers()).isEmpty();
     }
@@ -114,7 +114,7 @@ class SequencerTest {
     @Test
     void needsNoDataLossCheckAfterFirstCheckpointAboveFence() {
         DataLossGate gate = passDataLossCheck(0);
-        sequencer.createCheckpoint(0);
+        createCheckpoint(0);
         sequencer.finishEntry(0, null);
 
         sequencer.beginSnapshot();
@@ -178,6 +178,14 @@ class SequencerTest {
         List<Row> rows =
                 Stream.of(buckets).map(bucket -> createRow(bucket, content)).toList();
         return new EvaluatedDocument("orders", Bytes.fromUtf8("key"), rows, IndexRecords.encodeRows(rows), 1);
+    }
+
+    private boolean createCheckpoint(long checkpointLowerBound) {
+        boolean isAdmitted = sequencer.admitCheckpoint(checkpointLowerBound);
+        if (isAdmitted) {
+            sequencer.createCheckpoint(sequencer.getHighestCounter());
+        }
+        return isAdmitted;
     }
 
     private List<ObservedRequest> takeAnswers() {

@@ -1,0 +1,72 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.sentinel.CheckpointIds;
+
+/**
+ * Defers the first checkpoint above a fence until a catalog check has followed the lift of that fence (P3).
+ *
+ * <p>While a fence holds, gateways answer requests without this stream, and a checkpoint above the fence completes those
+ * answers on a client. On a source that drops, renames and truncates collections without events, only a check shows that the
+ * stream has noticed such a change. Every request that bypassed the stream precedes the lift, so one check covers them all.
+ *
+ * <p>A stream whose checks are slow is fenced again before its check ends, and its latest sentinel event is then above the next
+ * fence. The stream therefore publishes the last event that it proposed, which is below that fence. The later operations stay unpublished.
+ */
+final class CheckpointGate {
+    private static final long NO_PROPOSAL = 0;
+
+    private final Sequencer sequencer;
+
+    /** The checkpoint counter of the last sentinel event that was proposed, until it is published or withdrawn. */
+    private long proposedCounter = NO_PROPOSAL;
+
+    /** The sequencer's count of scan starts at the proposal. A later scan shows that the proposal can be incomplete. */
+    private long scanStartCount;
+
+    /** The generation of the last fence below a proposal, and the first checkpoint counter that was proposed above that fence. */
+    private long fenceGeneration;
+
+    private long requiredCheckCounter;
+
+    CheckpointGate(Sequencer sequencer) {
+        this.sequencer = sequencer;
+    }
+
+    /**
+     * Proposes the sentinel event that was just observed, which must follow the lift of the fence with {@code passedGeneration}.
+     * That generation is 0 if the event is the first checkpoint above no fence.
+     */
+    void proposeCheckpoint(long passedGeneration) {
+        proposedCounter = sequencer.getHighestCounter();
+        scanStartCount = sequencer.getScanStartCount();
+        if (passedGeneration > fenceGeneration) {
+            fenceGeneration = passedGeneration;
+            requiredCheckCounter = proposedCounter;
+        }
+        sequencer.setAwaitedCheckCounter(requiredCheckCounter);
+    }
+
+    boolean hasProposal() {
+        return proposedCounter != NO_PROPOSAL;
+    }
+
+    void withdrawProposal() {
+        proposedCounter = NO_PROPOSAL;
+        sequencer.setAwaitedCheckCounter(0);
+    }
+
+    /** Makes the proposal a checkpoint if its check has passed, and returns whether it did. Requires {@link #hasProposal}. */
+    boolean publishProposal(long checkpointLowerBound) {
+        if (scanStartCount != sequencer.getScanStartCount()
+                || CheckpointIds.fromCounter(proposedCounter) <= checkpointLowerBound) {
+            withdrawProposal();
+            return false;
+        }
+        if (sequencer.getCheckedCounter() < requiredCheckCounter) {
+            return false;
+        }
+        sequencer.createCheckpoint(proposedCounter);
+        withdrawProposal();
+        return true;
+    }
+}
