@@ -1,6 +1,5 @@
 package io.sentinelsync.replicator.protocol;
 
-import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.index.IndexKeys;
@@ -35,23 +34,13 @@ final class SnapshotScanner {
     /** A smaller re-snapshot would lose more by waiting for other streams than the source would gain. */
     private static final long MIN_SHARED_DOCUMENT_COUNT = 20_000;
 
-    private static final long NO_BARRIER = Long.MAX_VALUE;
-
-    /** {@code isFinal} is true if no range was pending when the poll was requested, and it follows every discontinuity. */
-    private record PendingPoll(long id, SentinelId lowWatermark, boolean isFinal) {}
-
-    private final IndexOverlay index;
     private final Sequencer sequencer;
-    private final BarrierScheduler barriers;
     private final StreamEffects effects;
-    private final long pollIntervalNanos;
     private final CollectionCatalog catalog;
-    private final PollHealth pollHealth;
     private final FailureStreak readFailures;
     private final PendingRanges ranges = new PendingRanges();
     private final ChunkScheduler chunks;
-    private final TruncationDetector truncations;
-    private final AnswerGate answers;
+    private final CatalogMonitor monitor;
 
     /** The collections with new ranges for which no chunk has been requested. */
     private final Set<String> unstartedScans = new TreeSet<>();
@@ -61,13 +50,6 @@ final class SnapshotScanner {
     private long scannedDocumentCount;
     private long scannedBytes;
     private boolean isPlanChanged;
-    private long lastPollId;
-    private @Nullable PendingPoll pendingPoll;
-    private long nextPollNanos;
-    private long pollBarrierIndex;
-    private long finalPollBarrierIndex;
-    private long completionBarrierIndex = NO_BARRIER;
-    private Set<String> replacedCollections = Set.of();
 
     SnapshotScanner(
             ReplicatorSettings settings,
@@ -76,31 +58,68 @@ final class SnapshotScanner {
             Sequencer sequencer,
             BarrierScheduler barriers,
             StreamEffects effects) {
-        this.index = index;
         this.sequencer = sequencer;
-        this.barriers = barriers;
         this.effects = effects;
-        pollIntervalNanos = settings.collectionPollInterval().toNanos();
-        pollHealth = new PollHealth(settings.stallTimeout().toNanos());
         readFailures = new FailureStreak(settings.stallTimeout().toNanos());
         ScanPlan plan = ScanPlan.readFrom(appliedIndex);
         catalog = new CollectionCatalog(plan.identities(), IndexKeys.listCollections(appliedIndex));
         plan.ranges().forEach(ranges::addRange);
         chunks = new ChunkScheduler(ranges, index, barriers, effects, readFailures);
-        truncations = new TruncationDetector(appliedIndex, index, sequencer, barriers, effects);
-        answers = new AnswerGate(
-                index,
-                sequencer,
-                barriers,
-                catalog,
-                ranges,
-                chunks,
-                effects,
-                settings.stallTimeout().toNanos());
+        monitor = new CatalogMonitor(
+                settings, appliedIndex, index, sequencer, barriers, catalog, ranges, chunks, effects);
         reason = plan.reason();
         estimatedDocumentCount = plan.estimatedDocumentCount();
         scannedDocumentCount = plan.scannedDocumentCount();
         scannedBytes = plan.scannedBytes();
+    }
+
+    void applyChange(EvaluatedDocument document) {
+        monitor.applyChange(document);
+    }
+
+    void observePossibleDelete(StreamEvent.PossibleDelete delete) {
+        monitor.observePossibleDelete(delete);
+    }
+
+    void pollIfDue(SentinelId lastSentinel, long nowNanos) {
+        monitor.pollIfDue(lastSentinel, nowNanos);
+    }
+
+    void failPoll(long pollId, Throwable failure, long nowNanos) {
+        monitor.failPoll(pollId, failure, nowNanos);
+    }
+
+    void completeCheck(long checkId, CatalogCheck reply, long nowNanos) {
+        monitor.completeCheck(checkId, reply, nowNanos);
+    }
+
+    void failCheck(long checkId, Throwable failure, long nowNanos) {
+        monitor.failCheck(checkId, failure, nowNanos);
+    }
+
+    void failProbe(Throwable failure) {
+        monitor.failProbe(failure);
+    }
+
+    void answerWithoutCheck() {
+        monitor.answerWithoutCheck();
+    }
+
+    void answerRequests() {
+        monitor.answerRequests();
+    }
+
+    boolean isComplete() {
+        return monitor.isComplete();
+    }
+
+    Set<String> getReplacedCollections() {
+        return monitor.getReplacedCollections();
+    }
+
+    @Nullable
+    Reason findAnswerStall(long nowNanos) {
+        return monitor.findAnswerStall(nowNanos);
     }
 
     /** Discards all progress: a finished range is correct only while the stream has missed no event since its scan. */
@@ -108,7 +127,7 @@ final class SnapshotScanner {
         rescanCollections(listCollections(), nowNanos);
         discardReads(nowNanos);
         readFailures.recordSuccess();
-        pollHealth.clearFailures();
+        monitor.clearPollFailures();
         setReason(newReason, true);
     }
 
@@ -131,15 +150,8 @@ final class SnapshotScanner {
             catalog.markIndexed(range.collection());
             hasLostProgress = true;
         }
-        if (hasLostProgress || sequencer.getState() == StreamState.STREAMING) {
-            restartPoll(nowNanos);
-        } else {
-            // Updates without post-images can be more frequent than barriers, and only a poll enables post-images.
-            postponeCompletion();
-        }
-        answers.observeRescan();
+        monitor.observeRescan(hasLostProgress, nowNanos);
         isPlanChanged |= hasLostProgress;
-        replacedCollections = Set.of();
         return hasLostProgress;
     }
 
@@ -162,181 +174,40 @@ final class SnapshotScanner {
      */
     void discardReads(long nowNanos) {
         chunks.discardScans();
-        answers.discardUnconfirmedChecks();
-        restartPoll(nowNanos);
-    }
-
-    /** Ignores the poll in progress, whose listing can precede the event that was just applied. */
-    private void restartPoll(long nowNanos) {
-        pendingPoll = null;
-        nextPollNanos = nowNanos;
-        completionBarrierIndex = NO_BARRIER;
-        pollBarrierIndex = barriers.requestBarrier();
-    }
-
-    /** Lets polls continue, but only one that follows the event that was just applied can complete the snapshot. */
-    private void postponeCompletion() {
-        if (pendingPoll != null) {
-            pendingPoll = new PendingPoll(pendingPoll.id(), pendingPoll.lowWatermark(), false);
-        }
-        completionBarrierIndex = NO_BARRIER;
-        finalPollBarrierIndex = barriers.requestBarrier();
-    }
-
-    /** Applies a source write to the sequencer and to the scans in progress. */
-    void applyChange(EvaluatedDocument document) {
-        if (document.indexRecord() != null) {
-            catalog.markIndexed(document.collection());
-        }
-        boolean insertsReferenceKey = document.isInsert() && isReferenceKey(document.collection(), document.indexKey());
-        chunks.observeChange(document);
-        boolean wasIndexed =
-                pollHealth.hasSilentChanges() ? answers.applyChange(document) : sequencer.applyChange(document);
-        if (wasIndexed && document.isInsert()) {
-            observeRepeatedInsert(document, insertsReferenceKey);
-        }
-    }
-
-    /**
-     * Reports the insert of a key that the index had. Unless a snapshot has yet to scan that key, the source has removed it
-     * without an event, as DocumentDB's {@code $out} does before it inserts its result, and can have removed others. A
-     * reference key is not stale even before its scan.
-     */
-    private void observeRepeatedInsert(EvaluatedDocument document, boolean isReferenceKey) {
-        String collection = document.collection();
-        if (sequencer.getState() == StreamState.STREAMING
-                || (catalog.hasIdentity(collection)
-                        && (isReferenceKey || ranges.findRange(collection, document.indexKey()) == null))) {
-            replacedCollections = catalog.widenScope(Set.of(collection));
-        }
-    }
-
-    /** Rescans the collection if the index has the key, unless a snapshot has yet to verify it. */
-    void observePossibleDelete(StreamEvent.PossibleDelete delete) {
-        PendingRange range = ranges.findRange(delete.collection(), delete.indexKey());
-        if (range != null) {
-            chunks.discardChannel(range.channel());
-        }
-        boolean isVerified = sequencer.getState() == StreamState.STREAMING
-                || (range == null && catalog.hasIdentity(delete.collection()));
-        if (isVerified && index.readValue(delete.indexKey()) != null) {
-            replacedCollections = catalog.widenScope(Set.of(delete.collection()));
-        }
-    }
-
-    private boolean isReferenceKey(String collection, Bytes indexKey) {
-        return pollHealth.hasSilentChanges()
-                && answers.getReferenceKey(collection).matchesKey(indexKey);
+        monitor.discardUnconfirmedReads(nowNanos);
     }
 
     void observeSentinel(SentinelDocument sentinel, long nowNanos) {
         chunks.observeSentinel(sentinel.getId(), nowNanos);
-        answers.observeSentinel(sentinel);
-        truncations.observeSentinel();
-    }
-
-    void pollIfDue(SentinelId lastSentinel, long nowNanos) {
-        if (pendingPoll == null
-                && nowNanos - nextPollNanos >= 0
-                && pollHealth.isRetryDue(nowNanos)
-                && barriers.isObserved(pollBarrierIndex)) {
-            boolean isFinal = ranges.getCount() == 0 && barriers.isObserved(finalPollBarrierIndex);
-            pendingPoll = new PendingPoll(++lastPollId, lastSentinel, isFinal);
-            pollHealth.recordRequest(nowNanos);
-            effects.pollCollections(lastPollId, catalog.getIdentities().keySet());
-        }
-        if (pollHealth.hasReply() && pollHealth.hasSilentChanges()) {
-            answers.startCheckIfDue(lastSentinel, nowNanos);
-        }
+        monitor.observeSentinel(sentinel);
     }
 
     void completePoll(long pollId, CollectionPoll poll, ResourceLimits limits, long nowNanos) {
-        PendingPoll request = takePoll(pollId);
-        boolean isSnapshotting = sequencer.getState() != StreamState.STREAMING;
-        if (request == null || !pollHealth.checkReply(poll, request.lowWatermark(), isSnapshotting, nowNanos)) {
-            return;
-        }
-        nextPollNanos = nowNanos + pollIntervalNanos;
-        replacedCollections = catalog.findReplacedCollections(poll.collections());
-        if (!replacedCollections.isEmpty()) {
-            return;
-        }
-        List<PendingRange> added = catalog.applyPoll(poll);
-        if (!added.isEmpty()) {
-            addRanges(added);
-        } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
-            completionBarrierIndex = barriers.requestBarrier();
-        }
-        answers.observePoll(poll.sentinel());
-        if (poll.hasSilentChanges() && isIdle()) {
-            truncations.startProbe(catalog.getIdentities().keySet(), limits);
-        }
-    }
-
-    /** Answers the requests that no change without events can precede. It can find {@link #getReplacedCollections} instead. */
-    void answerRequests() {
-        answerWithoutCheck();
-        if (replacedCollections.isEmpty()) {
-            Set<String> truncated = answers.evaluateCheck();
-            replacedCollections = truncated.isEmpty() ? Set.of() : catalog.widenScope(truncated);
-        }
-    }
-
-    /** Answers every request that a checkpoint covers, if the source reports all changes. */
-    void answerWithoutCheck() {
-        if (!pollHealth.hasSilentChanges()) {
-            sequencer.answerRequests(sequencer.getHighestCounter());
-        }
-    }
-
-    void completeCheck(long checkId, CatalogCheck reply, long nowNanos) {
-        if (answers.completeCheck(checkId, reply, nowNanos)) {
-            nextPollNanos = nowNanos;
-        }
-    }
-
-    void failCheck(long checkId, Throwable failure, long nowNanos) {
-        answers.failCheck(checkId, failure, nowNanos);
+        monitor.completePoll(pollId, poll, this::addRanges, limits, nowNanos);
     }
 
     void completeProbe(KeyProbe.Result result) {
-        boolean isAccepted = isIdle() && catalog.getIdentities().containsKey(result.collection());
-        truncations.completeProbe(result, isAccepted).ifPresent(range -> {
-            int channel = Math.floorMod(result.collection().hashCode(), ScanPlan.CHANNEL_COUNT);
-            addRanges(List.of(new PendingRange(result.collection(), range, 0, channel)));
-        });
-    }
-
-    void failProbe(Throwable failure) {
-        truncations.failProbe(failure);
-    }
-
-    void failPoll(long pollId, Throwable failure, long nowNanos) {
-        if (takePoll(pollId) != null) {
-            pollHealth.recordFailure(failure, nowNanos);
-        }
+        monitor.completeProbe(result).ifPresent(range -> addRanges(List.of(range)));
     }
 
     /** A lagging cursor delays barriers and so keeps chunks held, which throttles the reads. */
     boolean canStartRead(long nowNanos) {
-        return barriers.isObserved(pollBarrierIndex) && chunks.canStartRead(nowNanos);
+        return monitor.hasPassedPoll() && chunks.canStartRead(nowNanos);
     }
 
     void startReads(SentinelId sentinel, ResourceLimits limits, boolean isUrgent) {
         // The scan also verifies the keys of all events so far, so a truncation before this point needs no second scan.
-        unstartedScans.forEach(collection -> answers.getReferenceKey(collection).observeScanStart());
+        monitor.observeScanStart(unstartedScans);
         unstartedScans.clear();
         // A change of rules is applied in place only if its scan is small.
         boolean isSmall = estimatedDocumentCount < MIN_SHARED_DOCUMENT_COUNT
                 || (isUrgent && reason.hasCode(ReplicatorError.RULES_CHANGED));
         Priority urgency = isSmall ? Priority.IMMEDIATE : Priority.URGENT;
-        boolean canDelayAnswers =
-                sequencer.getState() == StreamState.STREAMING && pollHealth.hasReply() && pollHealth.hasSilentChanges();
         chunks.startReads(
                 sentinel,
                 limits,
-                isUrgent || answers.isWaitingForScan() ? urgency : Priority.BACKGROUND,
-                canDelayAnswers);
+                isUrgent || monitor.areAnswersWaitingForScan() ? urgency : Priority.BACKGROUND,
+                monitor.canScanDelayAnswers());
     }
 
     void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {
@@ -373,20 +244,19 @@ final class SnapshotScanner {
         }
         ChunkDigest digest = scan.getDigest();
         boolean isVerification = sequencer.getState() == StreamState.STREAMING;
-        ReferenceKey referenceKey = pollHealth.hasSilentChanges()
-                ? answers.getReferenceKey(digest.range().collection())
-                : null;
+        ReferenceKey referenceKey = monitor.findReferenceKey(digest.range().collection());
         boolean isMerged = scan.mergeDifferences(ranges, limits.getEntryBytes(), difference -> {
             boolean isTruncated = difference.current() == null
-                    && isReferenceKey(digest.range().collection(), difference.indexKey());
+                    && referenceKey != null
+                    && referenceKey.matchesKey(difference.indexKey());
             boolean changesRows =
                     IndexRecords.hasRows(difference.previous()) || IndexRecords.hasRows(difference.current());
             if (!isTruncated && !(isVerification && changesRows)) {
                 sequencer.applyDifference(
                         difference.indexKey(), difference.previous(), difference.current(), difference.rows());
                 afterDocument.run();
-            } else if (replacedCollections.isEmpty()) {
-                replacedCollections = catalog.widenScope(Set.of(digest.range().collection()));
+            } else {
+                monitor.markReplaced(digest.range().collection());
             }
         });
         if (referenceKey != null) {
@@ -394,7 +264,7 @@ final class SnapshotScanner {
         }
         // The index has documents here if the chunk has records, or if a verification has left differences in place.
         // Other documents of the source do not count: a collection that the rules no longer read still has those.
-        if (digest.entries().length() > 0 || !replacedCollections.isEmpty()) {
+        if (digest.entries().length() > 0 || !monitor.getReplacedCollections().isEmpty()) {
             catalog.markIndexed(digest.range().collection());
         }
         isPlanChanged = true;
@@ -405,7 +275,7 @@ final class SnapshotScanner {
         }
         if (ranges.getCount() == 0) {
             // A drop during a scan looks like the end of a range, so a snapshot ends with another poll.
-            nextPollNanos = nowNanos;
+            monitor.schedulePoll(nowNanos);
         }
         return true;
     }
@@ -416,25 +286,13 @@ final class SnapshotScanner {
      */
     boolean allowsCheckpoint(long nowNanos) {
         return sequencer.getState() == StreamState.STREAMING
-                ? !pollHealth.hasSilentChanges() || findStall(nowNanos) == null
-                : isComplete();
-    }
-
-    /** Returns whether the index equals the source at the stream's position. */
-    boolean isComplete() {
-        return barriers.isObserved(completionBarrierIndex);
-    }
-
-    /** Returns the collections that may have changed without events. The caller must rescan them before the next entry. */
-    Set<String> getReplacedCollections() {
-        return replacedCollections;
+                ? !monitor.hasSilentChanges() || findStall(nowNanos) == null
+                : monitor.isComplete();
     }
 
     /** Adds the reference keys and the scan progress to the next entry, which holds the operations of the merged pages. */
     void logPlan() {
-        if (pollHealth.hasSilentChanges()) {
-            answers.logReferenceKeys();
-        }
+        monitor.logReferenceKeys();
         if (isPlanChanged) {
             isPlanChanged = false;
             var plan = new ScanPlan(
@@ -461,18 +319,8 @@ final class SnapshotScanner {
 
     @Nullable
     Reason findStall(long nowNanos) {
-        Reason stall = pollHealth.findStall(nowNanos);
-        stall = stall != null || !pollHealth.hasSilentChanges() ? stall : answers.findStall(nowNanos);
+        Reason stall = monitor.findStall(nowNanos);
         return stall != null ? stall : readFailures.findStall(nowNanos);
-    }
-
-    @Nullable
-    Reason findAnswerStall(long nowNanos) {
-        return answers.findScanStall(nowNanos);
-    }
-
-    private boolean isIdle() {
-        return sequencer.getState() == StreamState.STREAMING && ranges.getCount() == 0;
     }
 
     private List<PendingRange> removeRanges(Collection<String> collections) {
@@ -492,22 +340,8 @@ final class SnapshotScanner {
             ranges.addRange(range);
             estimatedDocumentCount += range.estimatedDocumentCount();
         }
-        // Also on a source that reports every change, because a leader logs reference keys until its first poll.
-        collections.forEach(collection -> answers.getReferenceKey(collection).observeScanStart());
         unstartedScans.addAll(collections);
         isPlanChanged = true;
-        completionBarrierIndex = NO_BARRIER;
-        // Later low watermarks must follow this poll in the source's order. Otherwise a key that was written just
-        // before an unreported drop would count as touched and survive, and a lagging server could show a false drop.
-        pollBarrierIndex = barriers.requestBarrier();
-    }
-
-    private @Nullable PendingPoll takePoll(long pollId) {
-        PendingPoll poll = pendingPoll;
-        if (poll == null || poll.id() != pollId) {
-            return null;
-        }
-        pendingPoll = null;
-        return poll;
+        monitor.observeAddedRanges(collections);
     }
 }

@@ -1,0 +1,343 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.CatalogCheck;
+import io.sentinelsync.stream.StreamState;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the source's collections with those that the stream has scanned. It polls their identities, and on a source that
+ * changes collections without events it also probes keys ({@link TruncationDetector}) and checks before answers ({@link
+ * AnswerGate}). It tells {@link SnapshotScanner} which ranges to scan, which collections to scan again, and when a snapshot is
+ * complete.
+ */
+final class CatalogMonitor {
+    private static final long NO_BARRIER = Long.MAX_VALUE;
+
+    /** {@code isFinal} is true if no range was pending when the poll was requested, and it follows every discontinuity. */
+    private record PendingPoll(long id, SentinelId lowWatermark, boolean isFinal) {}
+
+    private final IndexOverlay index;
+    private final Sequencer sequencer;
+    private final BarrierScheduler barriers;
+    private final CollectionCatalog catalog;
+    private final PendingRanges ranges;
+    private final ChunkScheduler chunks;
+    private final StreamEffects effects;
+    private final long pollIntervalNanos;
+    private final PollHealth pollHealth;
+    private final TruncationDetector truncations;
+    private final AnswerGate answers;
+    private long lastPollId;
+    private @Nullable PendingPoll pendingPoll;
+    private long nextPollNanos;
+    private long pollBarrierIndex;
+    private long finalPollBarrierIndex;
+    private long completionBarrierIndex = NO_BARRIER;
+    private Set<String> replacedCollections = Set.of();
+
+    CatalogMonitor(
+            ReplicatorSettings settings,
+            IndexReader appliedIndex,
+            IndexOverlay index,
+            Sequencer sequencer,
+            BarrierScheduler barriers,
+            CollectionCatalog catalog,
+            PendingRanges ranges,
+            ChunkScheduler chunks,
+            StreamEffects effects) {
+        this.index = index;
+        this.sequencer = sequencer;
+        this.barriers = barriers;
+        this.catalog = catalog;
+        this.ranges = ranges;
+        this.chunks = chunks;
+        this.effects = effects;
+        long stallTimeoutNanos = settings.stallTimeout().toNanos();
+        pollIntervalNanos = settings.collectionPollInterval().toNanos();
+        pollHealth = new PollHealth(stallTimeoutNanos);
+        truncations = new TruncationDetector(appliedIndex, index, sequencer, barriers, effects);
+        answers = new AnswerGate(index, sequencer, barriers, catalog, ranges, chunks, effects, stallTimeoutNanos);
+    }
+
+    /** Reports that the scanner has cleared the identities of some collections, so that the next poll plans their scans. */
+    void observeRescan(boolean hasLostProgress, long nowNanos) {
+        if (hasLostProgress || sequencer.getState() == StreamState.STREAMING) {
+            restartPoll(nowNanos);
+        } else {
+            // Updates without post-images can be more frequent than barriers, and only a poll enables post-images.
+            postponeCompletion();
+        }
+        answers.observeRescan();
+        replacedCollections = Set.of();
+    }
+
+    /** Reports new pending ranges of {@code collections}. */
+    void observeAddedRanges(Set<String> collections) {
+        // Also on a source that reports every change, because a leader logs reference keys until its first poll.
+        observeScanStart(collections);
+        completionBarrierIndex = NO_BARRIER;
+        // Later low watermarks must follow this poll in the source's order. Otherwise a key that was written just
+        // before an unreported drop would count as touched and survive, and a lagging server could show a false drop.
+        pollBarrierIndex = barriers.requestBarrier();
+    }
+
+    /** Reports that no chunk has been requested yet for the pending ranges of {@code collections}. */
+    void observeScanStart(Set<String> collections) {
+        collections.forEach(collection -> answers.getReferenceKey(collection).observeScanStart());
+    }
+
+    /** Returns the reference key of {@code collection}, or null if the source reports all changes. */
+    @Nullable
+    ReferenceKey findReferenceKey(String collection) {
+        return pollHealth.hasSilentChanges() ? answers.getReferenceKey(collection) : null;
+    }
+
+    /** Reports that {@code collection} has changed without events. See {@link #getReplacedCollections}. */
+    void markReplaced(String collection) {
+        if (replacedCollections.isEmpty()) {
+            replacedCollections = catalog.widenScope(Set.of(collection));
+        }
+    }
+
+    void discardUnconfirmedReads(long nowNanos) {
+        answers.discardUnconfirmedChecks();
+        restartPoll(nowNanos);
+    }
+
+    void clearPollFailures() {
+        pollHealth.clearFailures();
+    }
+
+    void schedulePoll(long deadlineNanos) {
+        nextPollNanos = deadlineNanos;
+    }
+
+    /** Returns whether the stream's position follows the poll that planned the pending ranges. */
+    boolean hasPassedPoll() {
+        return barriers.isObserved(pollBarrierIndex);
+    }
+
+    /** Ignores the poll in progress, whose listing can precede the event that was just applied. */
+    private void restartPoll(long nowNanos) {
+        pendingPoll = null;
+        nextPollNanos = nowNanos;
+        completionBarrierIndex = NO_BARRIER;
+        pollBarrierIndex = barriers.requestBarrier();
+    }
+
+    /** Lets polls continue, but only one that follows the event that was just applied can complete the snapshot. */
+    private void postponeCompletion() {
+        if (pendingPoll != null) {
+            pendingPoll = new PendingPoll(pendingPoll.id(), pendingPoll.lowWatermark(), false);
+        }
+        completionBarrierIndex = NO_BARRIER;
+        finalPollBarrierIndex = barriers.requestBarrier();
+    }
+
+    /** Applies a source write to the sequencer and to the scans in progress. */
+    void applyChange(EvaluatedDocument document) {
+        if (document.indexRecord() != null) {
+            catalog.markIndexed(document.collection());
+        }
+        boolean insertsReferenceKey = document.isInsert() && isReferenceKey(document.collection(), document.indexKey());
+        chunks.observeChange(document);
+        boolean wasIndexed =
+                pollHealth.hasSilentChanges() ? answers.applyChange(document) : sequencer.applyChange(document);
+        if (wasIndexed && document.isInsert()) {
+            observeRepeatedInsert(document, insertsReferenceKey);
+        }
+    }
+
+    /**
+     * Reports the insert of a key that the index had. Unless a snapshot has yet to scan that key, the source has removed it
+     * without an event, as DocumentDB's {@code $out} does before it inserts its result, and can have removed others. A
+     * reference key is not stale even before its scan.
+     */
+    private void observeRepeatedInsert(EvaluatedDocument document, boolean isReferenceKey) {
+        String collection = document.collection();
+        if (sequencer.getState() == StreamState.STREAMING
+                || (catalog.hasIdentity(collection)
+                        && (isReferenceKey || ranges.findRange(collection, document.indexKey()) == null))) {
+            markReplaced(collection);
+        }
+    }
+
+    /** Rescans the collection if the index has the key, unless a snapshot has yet to verify it. */
+    void observePossibleDelete(StreamEvent.PossibleDelete delete) {
+        PendingRange range = ranges.findRange(delete.collection(), delete.indexKey());
+        if (range != null) {
+            chunks.discardChannel(range.channel());
+        }
+        boolean isVerified = sequencer.getState() == StreamState.STREAMING
+                || (range == null && catalog.hasIdentity(delete.collection()));
+        if (isVerified && index.readValue(delete.indexKey()) != null) {
+            markReplaced(delete.collection());
+        }
+    }
+
+    private boolean isReferenceKey(String collection, Bytes indexKey) {
+        return pollHealth.hasSilentChanges()
+                && answers.getReferenceKey(collection).matchesKey(indexKey);
+    }
+
+    void observeSentinel(SentinelDocument sentinel) {
+        answers.observeSentinel(sentinel);
+        truncations.observeSentinel();
+    }
+
+    void pollIfDue(SentinelId lastSentinel, long nowNanos) {
+        if (pendingPoll == null
+                && nowNanos - nextPollNanos >= 0
+                && pollHealth.isRetryDue(nowNanos)
+                && barriers.isObserved(pollBarrierIndex)) {
+            boolean isFinal = ranges.getCount() == 0 && barriers.isObserved(finalPollBarrierIndex);
+            pendingPoll = new PendingPoll(++lastPollId, lastSentinel, isFinal);
+            pollHealth.recordRequest(nowNanos);
+            effects.pollCollections(lastPollId, catalog.getIdentities().keySet());
+        }
+        if (pollHealth.hasReply() && pollHealth.hasSilentChanges()) {
+            answers.startCheckIfDue(lastSentinel, nowNanos);
+        }
+    }
+
+    /** Passes the ranges that the poll plans, if any, to {@code addRanges}. */
+    void completePoll(
+            long pollId,
+            CollectionPoll poll,
+            Consumer<List<PendingRange>> addRanges,
+            ResourceLimits limits,
+            long nowNanos) {
+        PendingPoll request = takePoll(pollId);
+        boolean isSnapshotting = sequencer.getState() != StreamState.STREAMING;
+        if (request == null || !pollHealth.checkReply(poll, request.lowWatermark(), isSnapshotting, nowNanos)) {
+            return;
+        }
+        nextPollNanos = nowNanos + pollIntervalNanos;
+        replacedCollections = catalog.findReplacedCollections(poll.collections());
+        if (!replacedCollections.isEmpty()) {
+            return;
+        }
+        List<PendingRange> added = catalog.applyPoll(poll);
+        if (!added.isEmpty()) {
+            addRanges.accept(added);
+        } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
+            completionBarrierIndex = barriers.requestBarrier();
+        }
+        answers.observePoll(poll.sentinel());
+        if (poll.hasSilentChanges() && isIdle()) {
+            truncations.startProbe(catalog.getIdentities().keySet(), limits);
+        }
+    }
+
+    /** Answers the requests that no change without events can precede. It can find {@link #getReplacedCollections} instead. */
+    void answerRequests() {
+        answerWithoutCheck();
+        if (replacedCollections.isEmpty()) {
+            Set<String> truncated = answers.evaluateCheck();
+            replacedCollections = truncated.isEmpty() ? Set.of() : catalog.widenScope(truncated);
+        }
+    }
+
+    /** Answers every request that a checkpoint covers, if the source reports all changes. */
+    void answerWithoutCheck() {
+        if (!pollHealth.hasSilentChanges()) {
+            sequencer.answerRequests(sequencer.getHighestCounter());
+        }
+    }
+
+    void completeCheck(long checkId, CatalogCheck reply, long nowNanos) {
+        if (answers.completeCheck(checkId, reply, nowNanos)) {
+            nextPollNanos = nowNanos;
+        }
+    }
+
+    void failCheck(long checkId, Throwable failure, long nowNanos) {
+        answers.failCheck(checkId, failure, nowNanos);
+    }
+
+    /** Returns the range that the scanner must verify because the source lacks keys in it, if any. */
+    Optional<PendingRange> completeProbe(KeyProbe.Result result) {
+        boolean isAccepted = isIdle() && catalog.hasIdentity(result.collection());
+        int channel = Math.floorMod(result.collection().hashCode(), ScanPlan.CHANNEL_COUNT);
+        return truncations
+                .completeProbe(result, isAccepted)
+                .map(range -> new PendingRange(result.collection(), range, 0, channel));
+    }
+
+    void failProbe(Throwable failure) {
+        truncations.failProbe(failure);
+    }
+
+    void failPoll(long pollId, Throwable failure, long nowNanos) {
+        if (takePoll(pollId) != null) {
+            pollHealth.recordFailure(failure, nowNanos);
+        }
+    }
+
+    /** Returns whether the index equals the source at the stream's position. */
+    boolean isComplete() {
+        return barriers.isObserved(completionBarrierIndex);
+    }
+
+    /** Returns the collections that may have changed without events. The caller must rescan them before the next entry. */
+    Set<String> getReplacedCollections() {
+        return replacedCollections;
+    }
+
+    /** Returns whether the source can drop, rename or truncate a collection without a change event. */
+    boolean hasSilentChanges() {
+        return pollHealth.hasSilentChanges();
+    }
+
+    /** Returns whether a checkpoint request would wait for a scan that is in progress now. */
+    boolean canScanDelayAnswers() {
+        return sequencer.getState() == StreamState.STREAMING && pollHealth.hasReply() && pollHealth.hasSilentChanges();
+    }
+
+    boolean areAnswersWaitingForScan() {
+        return answers.isWaitingForScan();
+    }
+
+    void logReferenceKeys() {
+        if (pollHealth.hasSilentChanges()) {
+            answers.logReferenceKeys();
+        }
+    }
+
+    @Nullable
+    Reason findStall(long nowNanos) {
+        Reason stall = pollHealth.findStall(nowNanos);
+        return stall != null || !pollHealth.hasSilentChanges() ? stall : answers.findStall(nowNanos);
+    }
+
+    @Nullable
+    Reason findAnswerStall(long nowNanos) {
+        return answers.findScanStall(nowNanos);
+    }
+
+    private boolean isIdle() {
+        return sequencer.getState() == StreamState.STREAMING && ranges.getCount() == 0;
+    }
+
+    private @Nullable PendingPoll takePoll(long pollId) {
+        PendingPoll poll = pendingPoll;
+        if (poll == null || poll.id() != pollId) {
+            return null;
+        }
+        pendingPoll = null;
+        return poll;
+    }
+}
