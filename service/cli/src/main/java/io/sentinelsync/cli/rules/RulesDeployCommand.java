@@ -143,6 +143,10 @@ final class RulesDeployCommand implements Callable<Integer> {
             printTables("added", estimate.addedTables());
             printTables("changed", estimate.changedTables());
             printTables("removed", estimate.removedTables());
+            for (DeploymentPlan.NewBuckets buckets : estimate.newBuckets()) {
+                System.out.println(TextTable.escapeControls("  New buckets of %s, which clients download in full: %s"
+                        .formatted(buckets.rule(), String.join(", ", buckets.tables()))));
+            }
             System.out.printf(
                     "  Estimated bytes: %,d to scan, %,d to send%n", estimate.scanBytes(), estimate.sendBytes());
         }

@@ -111,6 +111,15 @@ public record StreamRecord(
         return history == null ? new RulesHistory(listRules(), null, null) : history;
     }
 
+    /**
+     * Returns whether a client can still read the history of {@link RulesHistory#getLastUncheckedRevision}, because storage
+     * nodes of release 0.5.0 do not hide it. The stream's buckets must then get no further readers.
+     */
+    public boolean mayServeUncheckedHistory(MetadataView metadata) {
+        return !metadata.isEnabled(FeatureLevel.LEVEL_6)
+                && getHistoryOrInitial().getLastUncheckedRevision() > 0;
+    }
+
     public StreamRecord withHistory(RulesHistory newHistory) {
         StreamRules latest = newHistory.getLatest();
         return new StreamRecord(

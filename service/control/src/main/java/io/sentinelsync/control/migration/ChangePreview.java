@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The rows that the scanned collections of a change in place have under both versions of the rules. With the stream's
@@ -93,7 +94,11 @@ final class ChangePreview {
         next.stream()
                 .filter(row -> isChangedLookup(row.bucket()))
                 .forEach(row -> changedLookups.put(row.bucket(), row.data()));
-        rowCount += Math.max(previous.size(), next.size());
+        // A row that moves to a bucket with a new name causes two operations.
+        rowCount += Stream.concat(previous.stream(), next.stream())
+                .map(row -> List.of(row.bucket(), row.table(), row.id()))
+                .distinct()
+                .count();
         sendBytes += countClientBytes(Sets.difference(new HashSet<>(next), new HashSet<>(previous)));
     }
 

@@ -1,7 +1,13 @@
 package io.sentinelsync.control.migration;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.rules.plan.Plan.BucketSource;
+import io.sentinelsync.rules.plan.Plan.Definition;
 import io.sentinelsync.rules.plan.PlanDifference;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.List;
@@ -31,18 +37,41 @@ record ChangeScope(CompiledRules before, CompiledRules after, Set<String> collec
         return listTables(after, Sets.difference(collections, Set.copyOf(listScannedCollections())));
     }
 
-    DeploymentPlan.Estimate createEstimate(long scanBytes, long sendBytes) {
+    /** Returns the data buckets whose names {@code before} lacks, so that clients download all their rows. */
+    List<DeploymentPlan.NewBuckets> listNewBuckets() {
+        Set<String> knownPrefixes =
+                before.getPlan().sources().stream().map(BucketSource::prefix).collect(Collectors.toSet());
+        SetMultimap<String, String> tablesByPrefix = LinkedHashMultimap.create();
+        for (String collection : collections) {
+            after.streamSources(collection)
+                    .filter(source -> !knownPrefixes.contains(source.prefix()) && !Buckets.isLookup(source.prefix()))
+                    .forEach(source -> tablesByPrefix.put(
+                            source.prefix(), source.query().getTable(collection).name()));
+        }
+        SetMultimap<String, String> tablesByRule = TreeMultimap.create();
+        for (Definition definition : after.getPlan().definitions()) {
+            definition
+                    .grants()
+                    .forEach(grant -> tablesByRule.putAll(definition.name(), tablesByPrefix.get(grant.prefix())));
+        }
+        return tablesByRule.asMap().entrySet().stream()
+                .map(entry -> new DeploymentPlan.NewBuckets(entry.getKey(), List.copyOf(entry.getValue())))
+                .toList();
+    }
+
+    DeploymentPlan.Estimate createEstimate(List<DeploymentPlan.NewBuckets> newBuckets, long scanBytes, long sendBytes) {
         Set<OutputTable> previous = listTables(before, collections);
         Set<OutputTable> next = listTables(after, collections);
         Set<OutputTable> common = Sets.intersection(previous, next);
         Set<OutputTable> affected = collections.stream()
-                .flatMap(collection -> getDifference().listAffectedTables(collection).stream())
+                .flatMap(collection -> getDifference().listChangedTables(collection).stream())
                 .collect(Collectors.toSet());
         return new DeploymentPlan.Estimate(
                 formatNames(Sets.difference(common, affected)),
                 formatNames(Sets.difference(next, previous)),
                 formatNames(Sets.intersection(common, affected)),
                 formatNames(Sets.difference(previous, next)),
+                newBuckets,
                 scanBytes,
                 sendBytes);
     }

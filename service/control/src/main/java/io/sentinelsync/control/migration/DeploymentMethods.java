@@ -53,7 +53,10 @@ final class DeploymentMethods {
         return plan.method() == Method.IN_PLACE
                 ? plan
                 : new DeploymentPlan(
-                        plan.method(), plan.reason(), planner.estimateNewStream(state.active(), text), null);
+                        plan.method(),
+                        plan.reason() + " Clients download all their buckets again.",
+                        planner.estimateNewStream(state.active(), text),
+                        null);
     }
 
     Decision decideMethod(

@@ -1,6 +1,8 @@
 package io.sentinelsync.control.migration;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,14 @@ public record DeploymentPlan(
         }
     }
 
+    /** The buckets of a sync stream or bucket definition that get new names, and their tables. */
+    public record NewBuckets(String rule, List<String> tables) {}
+
     /**
      * The effect on the client tables and the lookups, and the work.
      *
+     * @param newBuckets what clients download in full after a change in place, also for tables that are kept. Empty for a
+     *     new stream, all of whose buckets are new. Releases before 0.6.0 omit it
      * @param scanBytes the size of the documents that are read from the source
      * @param sendBytes the size of the rows that are new to their buckets. Each client of a bucket downloads them
      */
@@ -42,6 +49,7 @@ public record DeploymentPlan(
             List<String> addedTables,
             List<String> changedTables,
             List<String> removedTables,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<NewBuckets> newBuckets,
             long scanBytes,
             long sendBytes) {}
 }

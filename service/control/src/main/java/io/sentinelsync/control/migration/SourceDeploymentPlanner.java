@@ -107,13 +107,13 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                         new Plan(List.of(), List.of(), after.getPlan().transcoder()), List.of())
                 : active.compileRules(active.getLatestRules(), database);
         try {
-            ChangeScope scope = createScope(
-                    before, after.renamePrefixes(PrefixMatcher.matchPrefixes(before.getPlan(), after.getPlan())));
+            ChangeScope scope = createScope(before, after);
             List<CollectionSize> sizes = scope.collections().stream()
                     .filter(after::readsCollection)
                     .map(collection -> estimateSize(collection, after))
                     .toList();
             return scope.createEstimate(
+                    List.of(),
                     sizes.stream().mapToLong(CollectionSize::sourceBytes).sum(),
                     sizes.stream().mapToLong(CollectionSize::clientBytes).sum());
         } catch (ServiceException e) {
@@ -173,7 +173,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                         collections.isEmpty()
                                 ? "No document gets other rows, so nothing is scanned."
                                 : "The change is small: it scans only collections=%s.".formatted(collections),
-                        scope.createEstimate(cost.sourceBytes, preview.getSendBytes()),
+                        scope.createEstimate(scope.listNewBuckets(), cost.sourceBytes, preview.getSendBytes()),
                         holdReasons.isEmpty() ? null : RuleSetMessages.formatHold(active.ruleSet(), holdReasons)),
                 next);
     }
@@ -183,15 +183,18 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         var random = new SecureRandom();
         // A restore of the metadata can lose a revision that a log or a gateway still names.
         // A random step keeps the next revision from taking its number.
+        int revision = Math.addExact(latest.revision(), 1 + random.nextInt(MAX_REVISION_STEP));
         return new StreamRules(
                 StreamId.generate(random),
-                Math.addExact(latest.revision(), 1 + random.nextInt(MAX_REVISION_STEP)),
+                revision,
                 latest.version() + 1,
                 rulesText,
                 PrefixMatcher.matchPrefixes(
                         active.compileRules(latest, database).getPlan(),
                         RulesCompiler.compileRules(rulesText, active.ruleSet(), database)
-                                .getPlan()));
+                                .getPlan(),
+                        revision,
+                        !active.mayServeUncheckedHistory(cluster.metadata().getView())));
     }
 
     /** Fails if the source cannot replicate a collection, which would stall the stream that serves the clients. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Compares the rows that two plans give to documents. Which users receive a bucket is not part of the comparison. */
@@ -21,26 +22,23 @@ public record PlanDifference(Plan before, Plan after) {
     /** {@code order} is empty if it does not affect the rows. */
     private record Queries(Set<RowQuery> queries, List<RowQuery> order) {}
 
-    /** The bucket prefixes of consecutive queries of one table that have the same {@code projection}. */
-    private record RowVersion(Projection projection, Set<String> prefixes) {}
-
     /** Returns false only if every document of {@code collection} has the same rows in the same buckets in both plans, and a client shows the same version of each. */
     public boolean affectsCollection(String collection) {
-        return !listAffectedTables(collection).isEmpty();
-    }
-
-    /** Returns the tables and lookups in which a document of {@code collection} can have other rows or buckets. */
-    public Set<OutputTable> listAffectedTables(String collection) {
         Map<Target, Queries> previous = groupQueries(before, collection);
         Map<Target, Queries> next = groupQueries(after, collection);
-        Map<OutputTable, List<RowVersion>> previousPrecedence = computePrecedence(before, collection);
-        Map<OutputTable, List<RowVersion>> nextPrecedence = computePrecedence(after, collection);
-        return Sets.union(previous.keySet(), next.keySet()).stream()
-                .filter(target -> !before.transcoder().equals(after.transcoder())
-                        || !Objects.equals(previous.get(target), next.get(target))
-                        || !Objects.equals(previousPrecedence.get(target.table()), nextPrecedence.get(target.table())))
-                .map(Target::table)
-                .collect(Collectors.toSet());
+        return !previous.equals(next)
+                || (!next.isEmpty() && !before.transcoder().equals(after.transcoder()))
+                || !computePrecedence(before, collection).equals(computePrecedence(after, collection));
+    }
+
+    /** Returns the tables and lookups that get other rows from {@code collection}, whatever the names of their buckets. */
+    public Set<OutputTable> listChangedTables(String collection) {
+        Map<OutputTable, List<Set<RowQuery>>> previous = groupByProjection(before, collection);
+        Map<OutputTable, List<Set<RowQuery>>> next = groupByProjection(after, collection);
+        return Sets.filter(
+                Sets.union(previous.keySet(), next.keySet()),
+                table -> !before.transcoder().equals(after.transcoder())
+                        || !Objects.equals(previous.get(table), next.get(table)));
     }
 
     /** Returns the prefixes of {@code after} that have a query which the same prefix lacks in {@code before}. */
@@ -58,19 +56,30 @@ public record PlanDifference(Plan before, Plan after) {
         return List.of(source.prefix(), source.query());
     }
 
-    /** Returns each table's versions in the order of their operations. A client shows the last one that it receives. */
-    private static Map<OutputTable, List<RowVersion>> computePrecedence(Plan plan, String collection) {
-        Map<OutputTable, List<RowVersion>> versionsByTable = new HashMap<>();
+    /** Returns each table's row versions in the order of their operations. A client shows the last one that it receives. */
+    private static Map<OutputTable, List<Set<List<Object>>>> computePrecedence(Plan plan, String collection) {
+        return groupVersions(plan, collection, PlanDifference::getIdentity);
+    }
+
+    private static Map<OutputTable, List<Set<RowQuery>>> groupByProjection(Plan plan, String collection) {
+        return groupVersions(plan, collection, BucketSource::query);
+    }
+
+    /** For each table, collects {@code property} of each run of consecutive queries that have the same projection. */
+    private static <T> Map<OutputTable, List<Set<T>>> groupVersions(
+            Plan plan, String collection, Function<BucketSource, T> property) {
+        Map<OutputTable, List<Set<T>>> versionsByTable = new HashMap<>();
+        Map<OutputTable, RowQuery> lastQueries = new HashMap<>();
         for (BucketSource source : plan.sources()) {
-            Projection projection = source.query().projection();
-            if (projection != null && source.query().collections().matchesCollection(collection)) {
-                List<RowVersion> versions = versionsByTable.computeIfAbsent(
-                        source.query().getTable(collection), table -> new ArrayList<>());
-                if (versions.isEmpty()
-                        || !versions.get(versions.size() - 1).projection().equals(projection)) {
-                    versions.add(new RowVersion(projection, new HashSet<>()));
+            RowQuery query = source.query();
+            if (query.collections().matchesCollection(collection)) {
+                OutputTable table = query.getTable(collection);
+                List<Set<T>> versions = versionsByTable.computeIfAbsent(table, key -> new ArrayList<>());
+                RowQuery last = lastQueries.put(table, query);
+                if (last == null || !Objects.equals(last.projection(), query.projection())) {
+                    versions.add(new HashSet<>());
                 }
-                versions.get(versions.size() - 1).prefixes().add(source.prefix());
+                versions.get(versions.size() - 1).add(property.apply(source));
             }
         }
         return versionsByTable;

@@ -3,14 +3,14 @@ package io.sentinelsync.rules.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
+import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The names that buckets keep in a change of rules, and the collections that are then scanned. */
+/** The collections that a change of rules scans. */
 class PlanDifferenceTest {
     private static final List<String> COLLECTIONS = List.of("crews", "members", "orders", "parts", "sites");
     private static final String ORDERS = "SELECT _id AS id, title FROM orders WHERE owner = auth.user_id()";
@@ -20,21 +20,20 @@ class PlanDifferenceTest {
     private static final String CREW_PARTS =
             "SELECT _id AS id FROM parts WHERE crew IN (SELECT _id FROM crews WHERE boss = auth.user_id())";
 
+    private int revision;
+
     @Test
-    void scansOnlyTheTableThatSharesBucketsWithAnother() {
+    void scansTableThatSharesBucketsWithAnotherOnlyIfThoseLoseRowsOrColumns() {
         Plan first = compile(formatStream("work", ORDERS));
         Plan added = change(first, formatStream("work", PARTS, ORDERS));
-        Plan narrowed = change(added, formatStream("work", PARTS + " AND stock > 0", ORDERS));
-        Plan otherColumns = change(narrowed, formatStream("work", PARTS.replace("name", "stock"), ORDERS));
-        Plan removed = change(otherColumns, formatStream("work", ORDERS));
+        Plan widened = change(added, formatStream("work", PARTS.replace("name", "name, stock"), ORDERS));
+        Plan narrowed = change(widened, formatStream("work", PARTS, ORDERS));
 
-        assertThat(List.of(
-                        listScope(first, added),
-                        listScope(added, narrowed),
-                        listScope(narrowed, otherColumns),
-                        listScope(otherColumns, removed)))
-                .containsOnly(List.of("parts"));
-        assertThat(listPrefixes(otherColumns)).containsExactly("work|0");
+        assertThat(List.of(listScope(first, added), listScope(added, widened))).containsOnly(List.of("parts"));
+        assertThat(listScope(widened, narrowed)).containsExactly("orders", "parts");
+        var difference = new PlanDifference(widened, narrowed);
+        assertThat(COLLECTIONS.stream().flatMap(collection -> difference.listChangedTables(collection).stream()))
+                .containsExactly(new OutputTable("parts", false));
     }
 
     @Test
@@ -47,7 +46,7 @@ class PlanDifferenceTest {
                         rules.formatted(orders.replace("orders", "parts") + ", " + orders), "rules", "app")
                 .getPlan();
 
-        assertThat(PrefixMatcher.matchPrefixes(first, next)).isEmpty();
+        assertThat(PrefixMatcher.matchPrefixes(first, next, 1, true)).isEmpty();
         assertThat(listScope(first, next)).containsExactly("parts");
     }
 
@@ -59,7 +58,7 @@ class PlanDifferenceTest {
         Plan next = change(first, formatStream("work", CREW_PARTS, SITES, ORDERS));
 
         assertThat(listScope(first, next)).containsExactly("crews", "parts");
-        assertThat(listPrefixes(next)).containsExactly("work|0", "work|0|v2", "work|1", "~crews|0", "~members|0");
+        assertThat(listPrefixes(next)).containsExactly("work|0", "work|0|r1", "work|1", "~crews|0|r1", "~members|0");
         assertThat(next.definitions().get(0).grants().subList(1, 3))
                 .isEqualTo(first.definitions().get(0).grants());
     }
@@ -109,20 +108,6 @@ class PlanDifferenceTest {
                 .containsExactly("parts");
     }
 
-    @Test
-    void givesDefinitionWithoutDataNoBucketsOfRenamedDefinition() {
-        Plan first = RulesCompiler.compileRules(
-                        "bucket_definitions: {old: {data: ['SELECT _id AS id FROM parts']}}", "rules", "app")
-                .getPlan();
-        Plan compiled = RulesCompiler.compileRules(
-                        "bucket_definitions: {old: {data: []}, renamed: {data: ['SELECT _id AS id FROM parts']}}",
-                        "rules",
-                        "app")
-                .getPlan();
-
-        assertThat(PrefixMatcher.matchPrefixes(first, compiled)).isEqualTo(Map.of("renamed", "old", "old", "old|v2"));
-    }
-
     private static String formatStream(String name, String... queries) {
         return "  %s:\n    auto_subscribe: true\n    queries:\n".formatted(name)
                 + Stream.of(queries).map("      - %s\n"::formatted).collect(Collectors.joining());
@@ -133,9 +118,9 @@ class PlanDifferenceTest {
                 .getPlan();
     }
 
-    private static Plan change(Plan previous, String streams) {
+    private Plan change(Plan previous, String streams) {
         Plan next = compile(streams);
-        return next.renamePrefixes(PrefixMatcher.matchPrefixes(previous, next));
+        return next.renamePrefixes(PrefixMatcher.matchPrefixes(previous, next, ++revision, true));
     }
 
     private static List<String> listScope(Plan before, Plan after) {

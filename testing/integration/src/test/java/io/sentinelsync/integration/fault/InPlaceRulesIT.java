@@ -45,10 +45,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Small changes of the rules beside the table {@code notes}, which shares their buckets and is 1,000 times larger. */
+/** Small changes of the rules beside the table {@code notes}, which is 1,000 times larger. */
 class InPlaceRulesIT extends FaultClusterFixture {
     private static final int SITE_COUNT = 110;
     private static final int NOTE_COUNT = 1000 * SITE_COUNT;
+    private static final String CONFIG = "config: {edition: 3}\nstreams:\n";
     private static final String NOTES = "SELECT _id AS id, content FROM notes WHERE owner = auth.user_id()";
     private static final String SITES =
             "SELECT _id AS id, name, name AS content FROM sites WHERE owner = auth.user_id()";
@@ -98,7 +99,7 @@ class InPlaceRulesIT extends FaultClusterFixture {
     }
 
     @Test
-    void scansOnlyTheSmallTableAndSendsOnlyTheRowsThatDiffer() throws IOException {
+    void scansAndSendsOnlyTheSmallTable() throws IOException {
         try (SdkClient online = startSdkClient();
                 SdkClient offline = startSdkClient()) {
             offline.disconnect();
@@ -112,6 +113,8 @@ class InPlaceRulesIT extends FaultClusterFixture {
 
             assertThat(runOnCluster("rules deploy --dry-run " + writeRules(SITES, NOTES)))
                     .contains("Plan: in place", "Tables kept: notes", "Tables added: sites")
+                    .contains("New buckets of sites, which clients download in full: sites")
+                    .doesNotContain("New buckets of notes")
                     .containsPattern("Estimated bytes: \\d,\\d{3} to scan, \\d,\\d{3} to send");
             assertThat(waitForState("streaming").path("migration").isObject()).isFalse();
             assertThat(online.queryValues(SITE_SUMMARY)).containsExactly("0 ");
@@ -119,9 +122,9 @@ class InPlaceRulesIT extends FaultClusterFixture {
             checkChange(online, "rules deploy " + writeRules(SITES, NOTES), SITE_COUNT, "110 site");
             String upperCase = SITES.replace("name, name", "upper(name) AS name, name");
             checkChange(online, "rules deploy " + writeRules(upperCase, NOTES), SITE_COUNT, "110 SITE");
-            checkChange(online, "rules deploy " + writeRules(upperCase + " AND rank >= 10", NOTES), 10, "100 SITE");
-            checkChange(online, "rules migrate rollback", 10, "110 SITE");
-            checkChange(online, "rules deploy " + writeRules(NOTES), SITE_COUNT, "0 ");
+            checkChange(online, "rules deploy " + writeRules(upperCase + " AND rank >= 10", NOTES), 100, "100 SITE");
+            checkChange(online, "rules migrate rollback", SITE_COUNT, "110 SITE");
+            checkChange(online, "rules deploy " + writeRules(NOTES), 0, "0 ");
             checkChange(online, "rules migrate rollback", SITE_COUNT, "110 SITE");
             // The new query is first, so the compiler gives its buckets the name that the notes have.
             checkChange(online, "rules deploy " + writeRules(PARTS, upperCase, NOTES), 1, "110 SITE");
@@ -141,6 +144,20 @@ class InPlaceRulesIT extends FaultClusterFixture {
                     .containsExactly(noteOperations, offlineNoteOperations);
             verifyStream();
         }
+    }
+
+    @Test
+    void plansAdditionToTheLargeBucketsInPlaceAndTheirNarrowingAsMigration() throws IOException {
+        Path file = directory.resolve("shared.yaml");
+
+        Files.writeString(file, CONFIG + formatStream("notes", List.of(SITES, NOTES)));
+        assertThat(runOnCluster("rules deploy --dry-run " + file))
+                .contains("Plan: in place", "scans only collections=[sites]")
+                .doesNotContain("New buckets");
+
+        Files.writeString(file, CONFIG + formatStream("notes", List.of(SITES, NOTES + " AND content != ''")));
+        assertThat(runOnCluster("rules deploy --dry-run " + file))
+                .contains("Plan: migration", "collection=notes", "Clients download all their buckets again.");
     }
 
     @Test
@@ -408,9 +425,18 @@ class InPlaceRulesIT extends FaultClusterFixture {
         return cluster.getDescriptor().nodes().get(nodeIndex).syncUrl();
     }
 
+    /** Gives the sites a sync stream of their own, so that they share no bucket with the notes. */
     private static String formatRules(String... queries) {
-        return "config: {edition: 3}\nstreams:\n  notes:\n    auto_subscribe: true\n    queries:\n"
-                + Stream.of(queries).map("      - %s\n"::formatted).collect(Collectors.joining());
+        Map<Boolean, List<String>> queriesBySites =
+                Stream.of(queries).collect(Collectors.partitioningBy(query -> query.contains("FROM site")));
+        return CONFIG
+                + formatStream("notes", queriesBySites.get(false))
+                + (queriesBySites.get(true).isEmpty() ? "" : formatStream("sites", queriesBySites.get(true)));
+    }
+
+    private static String formatStream(String name, List<String> queries) {
+        return "  %s:\n    auto_subscribe: true\n    queries:\n".formatted(name)
+                + queries.stream().map("      - %s\n"::formatted).collect(Collectors.joining());
     }
 
     private Path writeRules(String... queries) throws IOException {
