@@ -5,6 +5,7 @@ import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RowKey;
+import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ public final class ModelStream {
     private final List<Operation> pending = new ArrayList<>();
     private StreamHead head = StreamHead.INITIAL;
     private long lastOpId = 1 << 16;
+    private int revision;
 
     public ModelStream(long seed) {
         random = new Random(seed);
@@ -59,6 +61,11 @@ public final class ModelStream {
         }
     }
 
+    /** Sets the revision of the rules that the next checkpoint publishes. */
+    public synchronized void setRevision(int revision) {
+        this.revision = revision;
+    }
+
     /** Appends the pending operations as one entry, which publishes a checkpoint if {@code publish} is set. */
     public synchronized FeedEntry commitEntry(boolean publish) {
         var position = new LogPosition(entries.size() + 1, random.nextLong());
@@ -68,9 +75,15 @@ public final class ModelStream {
                         lastOpId,
                         ((Math.max(lastOpId, head.checkpointId()) >> 16) + 1) << 16,
                         position.index(),
-                        StreamState.STREAMING)
+                        StreamState.STREAMING,
+                        new RulesRevisions(revision, revision))
                 : new StreamHead(
-                        position, lastOpId, head.checkpointId(), head.checkpointIndex(), StreamState.RESNAPSHOTTING);
+                        position,
+                        lastOpId,
+                        head.checkpointId(),
+                        head.checkpointIndex(),
+                        StreamState.RESNAPSHOTTING,
+                        head.rules());
         var entry = new FeedEntry(head, List.copyOf(pending), List.of());
         pending.forEach(operation -> history.computeIfAbsent(operation.bucket(), bucket -> new ArrayList<>())
                 .add(operation));

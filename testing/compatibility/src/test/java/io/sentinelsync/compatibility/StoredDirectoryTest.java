@@ -81,7 +81,7 @@ class StoredDirectoryTest {
                         new PartitionMap(
                                 1, List.of(new PartitionMap.Assignment(List.of(NODE.id()), List.of(new NodeId("b"))))),
                         PartitionMap.class),
-                createRecord(new ResumeFloor(STREAM_ID, 5), ResumeFloor.class),
+                createRecord(new ResumeFloor(STREAM_ID, 5, 0), ResumeFloor.class),
                 createRecord(
                         new Migration(6, true, true, pace, new Migration.Deployment(stream, true, pace)),
                         Migration.class));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoop;
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -80,6 +81,12 @@ final class MetadataFollower {
         }
         if (appliedMetadata != null && metadata.getVersion() <= appliedMetadata.getVersion()) {
             actors.values().forEach(RuleSetActor::resetMetadataVersion);
+        }
+        if (appliedMetadata != null
+                && !appliedMetadata.isEnabled(FeatureLevel.LEVEL_6)
+                && metadata.isEnabled(FeatureLevel.LEVEL_6)) {
+            // Pages from storage nodes of release 0.5.0 can contain rows of earlier rules (I11).
+            environment.pageCache().discardPages();
         }
         appliedMetadata = metadata;
         applyLifecycle(metadata);

@@ -31,6 +31,10 @@ public final class PageCache {
                 .build();
     }
 
+    public void discardPages() {
+        pages.invalidateAll();
+    }
+
     /** Returns the cached page, or the result of one call of {@code reader} that concurrent callers share. */
     CompletableFuture<Page> getPage(Key key, Supplier<CompletableFuture<Page>> reader) {
         Page cached = pages.getIfPresent(key);

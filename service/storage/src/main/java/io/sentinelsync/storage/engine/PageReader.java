@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.engine;
 
+import com.google.common.primitives.Longs;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.storage.BucketPage;
@@ -13,7 +14,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Builds one page of one bucket, in memory and time that do not depend on the size of the bucket. */
+/**
+ * Builds one page of one bucket, in memory and time that do not depend on the size of the bucket.
+ *
+ * <p>A page never has a REMOVE at or below the resume floor, or a PUT that an operation at or below the floor supersedes,
+ * whatever position the client reports. Between a rise of the floor and the bucket's next sweep, a page therefore searches all
+ * unswept entries up to the floor.
+ */
 final class PageReader {
     private final BucketView view;
     private final BucketHead head;
@@ -68,7 +75,7 @@ final class PageReader {
         var next = new DownloadState(
                 end.opId(),
                 end.checksum(),
-                Math.max(end.opId(), removesAfterOpId),
+                Longs.max(end.opId(), removesAfterOpId, getFloorOpId()),
                 end.opId() < Math.max(head.floorOpId, getFloorOpId()),
                 lastOpId,
                 last.checksum(),
@@ -101,15 +108,19 @@ final class PageReader {
             return Optional.of(DownloadState.EMPTY);
         }
         if (continuation.isPresent()) {
-            return continuation.filter(state -> state.removesAfterOpId() >= head.floorOpId);
+            return continuation.filter(state -> !hasExpiredOperations(state.removesAfterOpId()));
         }
-        long floorOpId = getFloorOpId();
-        if (afterOpId < head.floorOpId
-                || (afterOpId < floorOpId && view.findPosition(floorOpId).opId() > afterOpId)) {
+        if (hasExpiredOperations(afterOpId)) {
             return Optional.empty();
         }
         return Optional.of(
                 new DownloadState(afterOpId, view.findPosition(afterOpId).checksum(), afterOpId, false, 0, 0, false));
+    }
+
+    private boolean hasExpiredOperations(long afterOpId) {
+        long floorOpId = getFloorOpId();
+        return afterOpId < head.floorOpId
+                || (afterOpId < floorOpId && view.findPosition(floorOpId).opId() > afterOpId);
     }
 
     /** The floor applies as soon as it is raised, although the bucket's chunks are deleted later. */
@@ -163,8 +174,9 @@ final class PageReader {
             }
         }
         addLaterSuperseders(superseders, throughOpId);
-        entries.removeIf(entry ->
-                superseders.isSuperseded(entry) || (clientIsEmpty && entry.isRemove() && entry.opId() <= throughOpId));
+        long omittedRemovesOpId = clientIsEmpty ? throughOpId : getFloorOpId();
+        entries.removeIf(
+                entry -> superseders.isSuperseded(entry) || (entry.isRemove() && entry.opId() <= omittedRemovesOpId));
     }
 
     /** {@link CompactionPolicy} sweeps a bucket that has more unswept entries below the horizon than this examines. */
@@ -174,6 +186,7 @@ final class PageReader {
             return;
         }
         Set<RowHash> rowHashes = entries.stream().map(IndexEntry::rowHash).collect(Collectors.toSet());
+        long floorOpId = getFloorOpId();
         int[] remainingCount = {limits.getLookaheadEntryCount()};
         view.visitEntries(afterOpId, entry -> {
             if (entry.opId() > throughOpId) {
@@ -182,7 +195,7 @@ final class PageReader {
             if (rowHashes.contains(entry.rowHash())) {
                 superseders.addEntry(entry);
             }
-            return --remainingCount[0] > 0;
+            return entry.opId() <= floorOpId || --remainingCount[0] > 0;
         });
     }
 

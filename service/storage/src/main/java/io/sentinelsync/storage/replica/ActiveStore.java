@@ -49,6 +49,7 @@ final class ActiveStore {
     private final BackgroundTask copyTask;
     private final BackgroundTask peerCheckTask;
     private boolean canReplayLog;
+    private CompletableFuture<?> floorUpdate = CompletableFuture.completedFuture(true);
 
     @GuardedBy("this")
     private boolean closed;
@@ -118,7 +119,11 @@ final class ActiveStore {
             copyTask.start(() -> copier.openSessions(missing));
         }
         environment.copySource.closeIdleSessions();
-        maintenance.startDueTasks(readRequestedFloor(metadata));
+        ResumeFloor floor = ResumeFloor.readFrom(metadata, streamId);
+        if (floorUpdate.isDone() && floor.exposesUncheckedHistory(metadata, store.getHead())) {
+            floorUpdate = raiseFloor(store.getHead());
+        }
+        maintenance.startDueTasks(floor.checkpointId());
     }
 
     boolean isAtStart() {
@@ -160,7 +165,7 @@ final class ActiveStore {
                             .formatted(streamId, head, throughOpId));
         }
         try (StoreView view = store.openView()) {
-            return query.apply(view, maintenance.getBounds());
+            return query.apply(view, getReadBounds(head, throughOpId));
         }
     }
 
@@ -222,10 +227,29 @@ final class ActiveStore {
         checkState(!closed, "The store of streamId=%s is closed", streamId);
     }
 
-    private long readRequestedFloor(MetadataView metadata) {
-        return metadata.get(ResumeFloor.TABLE.getKey(streamId))
-                .map(ResumeFloor::checkpointId)
-                .orElse(0L);
+    /**
+     * Reads the floor from the metadata, because a store answers before its first maintenance step. Until {@link #raiseFloor}
+     * has committed, a read hides all history before its own {@code throughOpId}.
+     */
+    private CompactionBounds getReadBounds(StreamHead head, long throughOpId) {
+        MetadataView metadata = environment.cluster.metadata().getView();
+        ResumeFloor floor = ResumeFloor.readFrom(metadata, streamId);
+        CompactionBounds bounds = maintenance.getBounds();
+        return new CompactionBounds(
+                bounds.horizonOpId(),
+                floor.exposesUncheckedHistory(metadata, head)
+                        ? throughOpId
+                        : Math.max(bounds.floorOpId(), floor.checkpointId()));
+    }
+
+    /** The first replica that commits the floor sets it for all. After a failure, the next reconciliation tries again. */
+    private CompletableFuture<?> raiseFloor(StreamHead head) {
+        return environment.cluster.metadata().update((metadata, changes) -> {
+            ResumeFloor floor = ResumeFloor.readFrom(metadata, streamId);
+            if (floor.exposesUncheckedHistory(metadata, head)) {
+                floor.raiseTo(head, changes);
+            }
+        });
     }
 
     /** A store that is behind the purged log cannot become current, so its partitions do not count as copies. */

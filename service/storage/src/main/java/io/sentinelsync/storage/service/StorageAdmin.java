@@ -1,7 +1,6 @@
 package io.sentinelsync.storage.service;
 
 import io.sentinelsync.cluster.ClusterClient;
-import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -51,14 +50,10 @@ public final class StorageAdmin {
      * has changed since its position.
      */
     public CompletableFuture<Long> expireHistory(StreamId streamId) {
-        MetadataKey<ResumeFloor> key = ResumeFloor.TABLE.getKey(streamId);
         return feeds.readLatestHead(streamId)
                 .thenCompose(head -> cluster.metadata()
-                        .update((metadata, changes) -> {
-                            if (metadata.get(key).map(ResumeFloor::checkpointId).orElse(0L) < head.checkpointId()) {
-                                changes.put(key, new ResumeFloor(streamId, head.checkpointId()));
-                            }
-                        })
+                        .update((metadata, changes) ->
+                                ResumeFloor.readFrom(metadata, streamId).raiseTo(head, changes))
                         .thenCompose(metadata -> awaitFloor(streamId, head.checkpointId(), FLOOR_POLL_COUNT)));
     }
 

@@ -139,6 +139,7 @@ class BucketStoreModelTest {
                         .as("position that got CLEAR")
                         .isLessThan(getHighestBounds().floorOpId());
             }
+            checkFloorHidesHistory(page, Math.min(checkpointId, replica.bounds.floorOpId()));
             client.applyPage(page, checkpointId);
             if (page.hasMore()) {
                 return;
@@ -151,6 +152,15 @@ class BucketStoreModelTest {
         if (random.nextInt(30) == 0) {
             clientCheckpoints.put(new ModelClient(client.getRange().bucket()), clientCheckpoints.remove(client));
         }
+    }
+
+    private void checkFloorHidesHistory(BucketPage page, long floorOpId) {
+        Map<Bytes, Operation> rowsAtFloor = model.computeRows(page.bucket(), floorOpId);
+        assertThat(page.operations())
+                .filteredOn(operation ->
+                        operation.opId() <= floorOpId && operation.rowKey().length() > 0)
+                .as("operations with a row through floorOpId=%d", floorOpId)
+                .allMatch(rowsAtFloor::containsValue);
     }
 
     private void checkSummary(Replica replica) {

@@ -21,6 +21,7 @@ import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.Operation;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketStoreTest {
     private static final String BUCKET = "jobs[\"u1\"]";
@@ -254,15 +254,39 @@ class BucketStoreTest {
 
     @Test
     void sweepsBucketWhoseUnsweptEntriesExceedThePageLookahead() {
-        assertRemovedRowsAreOmitted(true);
+        int remainingRowCount = removeRowsBeyondLookahead();
+        compactStore(model.getHead().checkpointId(), 0);
+
+        assertThat(syncClient(new ModelClient(BUCKET)))
+                .filteredOn(Operation.Kind.PUT::equals)
+                .hasSize(remainingRowCount);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A REMOVE beyond the lookahead hides its PUT only after a sweep",
-            withExceptions = AssertionError.class)
-    void newClientSkipsVersionsThatAreSupersededBeyondThePageLookahead() {
-        assertRemovedRowsAreOmitted(false);
+    /** The removals exceed the page lookahead, and a client can report any position and any continuation. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 0, 1, Long.MAX_VALUE})
+    void sendsNoHistoryBelowResumeFloorBeforeTheSweep(long removesAfterOpId) {
+        int remainingRowCount = removeRowsBeyondLookahead();
+        long checkpointId = model.getHead().checkpointId();
+        bounds = new CompactionBounds(bounds.horizonOpId(), checkpointId);
+        BucketRange range = removesAfterOpId < 0
+                ? new BucketRange(BUCKET, 1)
+                : new BucketRange(BUCKET, 1, new DownloadState(1, 0, removesAfterOpId, false, 0, 0, false).encode());
+
+        List<Operation> operations = new ArrayList<>();
+        for (boolean hasMore = true; hasMore; ) {
+            BucketPage page = readPage(range, checkpointId);
+            operations.addAll(page.operations());
+            range = page.getNextRange();
+            hasMore = page.hasMore();
+        }
+
+        assertThat(operations)
+                .filteredOn(operation -> operation.rowKey().length() > 0)
+                .hasSize(remainingRowCount)
+                .containsExactlyInAnyOrderElementsOf(
+                        model.computeRows(BUCKET, checkpointId).values());
+        assertThat(syncClient(new ModelClient(BUCKET))).doesNotContain(Operation.Kind.CLEAR, Operation.Kind.REMOVE);
     }
 
     /** A gateway sends a separate CLEAR, the marker and the page, so the client has that CLEAR alone or all three. */
@@ -292,7 +316,8 @@ class BucketStoreTest {
         assertThat(syncClient(client)).filteredOn(Operation.Kind.CLEAR::equals).hasSize(hasPage ? 3 : 1);
     }
 
-    private void assertRemovedRowsAreOmitted(boolean advancesHorizon) {
+    /** Publishes more removals than a page searches, without a sweep, and returns the number of remaining rows. */
+    private int removeRowsBeyondLookahead() {
         var limits = new EngineLimits(6, 3, 8, 1000, 100, 2000);
         store.close();
         store = BucketStore.open(resources, directory.resolve("small-pages"), limits);
@@ -301,12 +326,8 @@ class BucketStoreTest {
         int rowCount = 10 * lookaheadCount;
         compactStore(publishRows(rowCount), 0);
         IntStream.rangeClosed(0, lookaheadCount).forEach(rowId -> model.removeRow(BUCKET, rowId));
-        long checkpointId = publishCheckpoint();
-        compactStore(advancesHorizon ? checkpointId : bounds.horizonOpId(), 0);
-
-        assertThat(syncClient(new ModelClient(BUCKET)))
-                .filteredOn(Operation.Kind.PUT::equals)
-                .hasSize(rowCount - lookaheadCount - 1);
+        publishCheckpoint();
+        return rowCount - lookaheadCount - 1;
     }
 
     @Test
