@@ -194,8 +194,13 @@ public class AdminClient {
                 CommandResult.class);
     }
 
-    public void deleteRuleSet(String ruleSet) {
-        sendRequest("DELETE", formatPath("rule-sets", ruleSet), null, Outcome.class);
+    public Outcome confirmRestore(String ruleSet) {
+        return sendRequest("POST", formatPath("rule-sets", ruleSet, "confirm-restore"), null, Outcome.class);
+    }
+
+    /** The result has a message only if the source has not recorded the deletion. */
+    public Outcome deleteRuleSet(String ruleSet) {
+        return sendRequest("DELETE", formatPath("rule-sets", ruleSet), null, Outcome.class);
     }
 
     /** {@code action} is resnapshot, pause, resume or expire-history. */

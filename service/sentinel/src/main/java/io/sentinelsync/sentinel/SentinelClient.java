@@ -61,6 +61,14 @@ public interface SentinelClient {
         return Optional.empty();
     }
 
+    /**
+     * Returns why this node must serve no client of {@code ruleSet}: its metadata is outdated, or may be (I11). After an empty
+     * result, a linearizable read includes the lower bounds that the comparison with the sentinel has stored.
+     */
+    default Optional<ServiceException> findClientRefusal(String ruleSet) {
+        return Optional.empty();
+    }
+
     /** Returns whether the peers have confirmed that the current connection leads to their database, or need not do so. */
     default boolean isConnectionVerified() {
         return true;

@@ -68,6 +68,7 @@ public record SentinelDocument(
                     offset == 0 || offset <= CheckpointIds.MAX_COUNTER - counter,
                     "offset=%s exceeds the range of checkpoint IDs",
                     offset);
+            SentinelGenerations.checkFields(document);
             return new SentinelDocument(
                     epoch,
                     counter,
@@ -167,7 +168,7 @@ public record SentinelDocument(
     }
 
     /** Accepts every number type, because the condition of a bump does. */
-    private static long readInteger(BsonDocument document, String field) {
+    static long readInteger(BsonDocument document, String field) {
         BsonValue value = document.get(field);
         if (value == null || !(value.isNumber() || value.isDecimal128())) {
             throw new IllegalArgumentException(field + " is missing or is not a number");

@@ -1,5 +1,6 @@
 package io.sentinelsync.source;
 
+import com.google.common.collect.ImmutableSet;
 import io.sentinelsync.core.Bytes;
 import java.time.Duration;
 import java.util.Optional;
@@ -28,6 +29,12 @@ public interface SentinelStore {
     /** Names the cluster that owns the source. The first release did not write it. */
     String CLUSTER_FIELD = "cluster";
 
+    String RULES_GENERATION_FIELD = "rulesGeneration";
+    String MEMBERSHIP_GENERATION_FIELD = "membershipGeneration";
+
+    /** A bump only raises these fields, because its writer's copy of the metadata can be stale or restored. */
+    ImmutableSet<String> GENERATION_FIELDS = ImmutableSet.of(RULES_GENERATION_FIELD, MEMBERSHIP_GENERATION_FIELD);
+
     /** Returns the sentinel as BSON, possibly stale, or null if it does not exist. */
     @Nullable
     Bytes readSentinel();
@@ -41,7 +48,8 @@ public interface SentinelStore {
 
     /**
      * Increments the counter and sets {@code fields}, if the sentinel has {@code epoch} and
-     * {@code minCounter <= counter < ceiling}, and if setting them replaces no other version or cluster.
+     * {@code minCounter <= counter < ceiling}, and if setting them replaces no other version or cluster. Each of
+     * the {@link #GENERATION_FIELDS} keeps a higher value.
      *
      * @param acceptsConnection is called after any wait for a server, and must not block. If it returns false, the bump fails unsent
      * @return the new counter, or empty if the condition did not hold or the epoch or counter is not an integer

@@ -62,12 +62,28 @@ public final class RulesCommand {
         return printOutcome(result.holdReason(), result.nextStep());
     }
 
+    @Command(
+            name = "confirm-restore",
+            description = "Lets a rule set that is held after a restore serve its restored rules and audience.")
+    void confirmRestore(
+            @Mixin AdminOptions admin,
+            @Option(names = "--rule-set", paramLabel = "NAME", description = RULE_SET_DESCRIPTION) @Nullable
+                    String ruleSet)
+            throws IOException {
+        AdminClient client = admin.createClient();
+        System.out.println(
+                client.confirmRestore(resolveRuleSet(client, ruleSet)).message());
+    }
+
     @Command(name = "delete", description = "Deletes a rule set and frees its storage. Its clients can no longer sync.")
     void deleteRuleSet(
             @Mixin AdminOptions admin,
             @Option(names = "--rule-set", paramLabel = "NAME", required = true) String ruleSet)
             throws IOException {
-        admin.createClient().deleteRuleSet(ruleSet);
+        String warning = admin.createClient().deleteRuleSet(ruleSet).message();
+        if (warning != null) {
+            System.err.println("warning: " + warning);
+        }
         System.out.printf("Deleted the rule set %s and its streams.%n", ruleSet);
     }
 

@@ -35,6 +35,19 @@ public record RuleSetRecord(
                 : List.of(activeStream);
     }
 
+    /** Returns the active stream and the candidate, if there is one. */
+    public List<StreamId> listStreams() {
+        return candidateStream == null ? List.of(activeStream) : List.of(activeStream, candidateStream);
+    }
+
+    /** Returns the streams to which some user is routed now. */
+    public List<StreamId> listServingStreams() {
+        if (candidateStream == null || candidatePermille == 0) {
+            return List.of(activeStream);
+        }
+        return candidatePermille == ALL_USERS_PERMILLE ? List.of(candidateStream) : listStreams();
+    }
+
     public RuleSetRecord withLowerBoundAtLeast(long checkpointId) {
         return new RuleSetRecord(
                 name,

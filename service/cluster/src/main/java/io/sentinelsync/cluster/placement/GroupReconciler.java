@@ -7,6 +7,8 @@ import com.google.common.cache.CacheBuilder;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
@@ -72,7 +74,7 @@ final class GroupReconciler {
                                         MetadataPlacement.KEY,
                                         placement,
                                         new MetadataPlacement(placement.listTargetVoters(), List.of()))
-                                .orElse(NOTHING)));
+                                .orElseGet(() -> recordVoters(log, metadata))));
         for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
             startStep(placement.streamId().value(), log -> reconcileStream(log, placement));
         }
@@ -90,6 +92,24 @@ final class GroupReconciler {
                         }
                     })));
         }
+    }
+
+    /** The placement changes before the voters do, so it would not tell a disk that can lead alone from one that cannot. */
+    private CompletableFuture<?> recordVoters(ReplicatedLog log, MetadataView metadata) {
+        if (!log.isLeader() || !metadata.isEnabled(FeatureLevel.LEVEL_6)) {
+            return NOTHING;
+        }
+        List<NodeId> voters = log.getMembers().stream().map(Member::id).toList();
+        GenerationRecord record = GenerationRecord.readFrom(metadata);
+        return record.withVoters(voters).equals(record)
+                ? NOTHING
+                : cluster.metadata().update((latest, changes) -> {
+                    if (log.isLeader()) {
+                        changes.put(
+                                GenerationRecord.KEY,
+                                GenerationRecord.readFrom(latest).withVoters(voters));
+                    }
+                });
     }
 
     private CompletableFuture<?> reconcileStream(ReplicatedLog log, StreamPlacement placement) {

@@ -1,5 +1,6 @@
 package io.sentinelsync.cluster.metadata;
 
+import io.sentinelsync.core.ServiceException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,9 @@ public final class FakeMetadata implements Metadata {
     /** If set, the local copy that {@link #getView} returns. */
     public volatile MetadataView staleCopy;
 
+    /** If false, every read and update fails. */
+    public volatile boolean hasQuorum = true;
+
     public FakeMetadata() {
         this(FeatureLevel.LATEST);
     }
@@ -25,6 +29,11 @@ public final class FakeMetadata implements Metadata {
         latest = MetadataView.EMPTY.applyChanges(0, changes);
     }
 
+    public synchronized void restoreBackup(MetadataView backup) {
+        latest = backup;
+        listeners.forEach(listener -> listener.accept(latest));
+    }
+
     @Override
     public MetadataView getView() {
         return Objects.requireNonNullElse(staleCopy, latest);
@@ -32,11 +41,16 @@ public final class FakeMetadata implements Metadata {
 
     @Override
     public CompletableFuture<MetadataView> readLatest() {
-        return CompletableFuture.completedFuture(latest);
+        return hasQuorum
+                ? CompletableFuture.completedFuture(latest)
+                : CompletableFuture.failedFuture(new ServiceException(ClusterError.METADATA_UNAVAILABLE, "No quorum."));
     }
 
     @Override
     public synchronized CompletableFuture<MetadataView> update(BiConsumer<MetadataView, MetadataChanges> updater) {
+        if (!hasQuorum) {
+            return readLatest();
+        }
         var changes = new MetadataChanges();
         updater.accept(latest, changes);
         latest = latest.applyChanges(latest.getVersion() + 1, changes);

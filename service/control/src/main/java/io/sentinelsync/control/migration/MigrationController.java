@@ -2,6 +2,7 @@ package io.sentinelsync.control.migration;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.ServerError;
@@ -130,6 +131,10 @@ public final class MigrationController implements AutoCloseable {
                 .update((metadataView, changes) -> {
                     if (RuleSetState.findIn(metadataView, state.getName()).equals(Optional.of(state))) {
                         next.writeTo(metadataView, changes);
+                        // A backup from before this step would return users to rules that no longer apply to them.
+                        if (!next.listServingTexts().containsAll(state.listServingTexts())) {
+                            GenerationRecord.markRulesChanged(metadataView, changes);
+                        }
                     }
                 })
                 .join();

@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
+import io.sentinelsync.cluster.metadata.GenerationRecord;
+import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
@@ -20,16 +23,22 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Restores one version of each rule set of an export, together with the token policy for which it was deployed. */
 public final class RuleSetRestore {
-    /** {@code omittedVersions} are the export's other versions of the rule set. */
-    public record RestoredVersion(String ruleSet, int version, List<Integer> omittedVersions) {
+    /** {@code omittedVersions} are the export's other versions of the rule set. {@code holdReason} is that of a {@link RulesHold}. */
+    public record RestoredVersion(
+            String ruleSet,
+            int version,
+            List<Integer> omittedVersions,
+            @Nullable String holdReason) {
         public String formatMessage() {
             return "Rule set %s has version %d.".formatted(ruleSet, version)
                     + (omittedVersions.isEmpty()
                             ? ""
-                            : " Its versions %s were not restored.".formatted(omittedVersions));
+                            : " Its versions %s were not restored.".formatted(omittedVersions))
+                    + (holdReason == null ? "" : " " + holdReason);
         }
     }
 
@@ -90,14 +99,34 @@ public final class RuleSetRestore {
                             Math.max(state.checkpointLowerBound(), DeletedCheckpoints.readHighestId(current)))
                     .writeTo(current, changes);
             TokenPolicyHistory.readFrom(backup, name).writeTo(name, current, changes);
+            Optional<RulesHold> hold = findHold(backup, name, current);
+            hold.ifPresent(found -> changes.put(RulesHold.TABLE.getKey(name), found));
             restored.add(new RestoredVersion(
                     name,
                     stream.version(),
                     versions.stream()
                             .filter(version -> version != stream.version())
-                            .toList()));
+                            .toList(),
+                    hold.map(found -> found.formatMessage(name)).orElse(null)));
+        }
+        GenerationRecord record = GenerationRecord.readFrom(current);
+        long exportedGeneration = Generations.readFrom(backup).rules();
+        // Without a sentinel, only the export shows the generation from which later exports must continue.
+        // A cluster with rule sets keeps its own, because a higher one could hide that those are outdated.
+        if (current.list(RuleSetRecord.TABLE).isEmpty()
+                && exportedGeneration > record.generations().rules()) {
+            changes.put(GenerationRecord.KEY, record.adoptGenerations(new Generations(exportedGeneration, 0)));
         }
         return restored;
+    }
+
+    /** Returns a hold if the export precedes a deployment that the sentinel has recorded and {@code current} lacks. */
+    private static Optional<RulesHold> findHold(MetadataView backup, String name, MetadataView current) {
+        long exportedGeneration = Generations.readFrom(backup).rules();
+        long adoptedGeneration = GenerationRecord.readFrom(current).adoptedRulesGeneration();
+        return exportedGeneration < adoptedGeneration
+                ? Optional.of(new RulesHold(exportedGeneration, adoptedGeneration, List.of()))
+                : RulesHold.findActive(backup, name);
     }
 
     /**

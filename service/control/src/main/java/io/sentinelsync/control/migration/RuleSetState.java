@@ -3,10 +3,12 @@ package io.sentinelsync.control.migration;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
+import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.ServerError;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata of one rule set as an immutable value, with its transitions. */
@@ -346,7 +349,18 @@ public record RuleSetState(
                 .withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
     }
 
+    /** Returns the texts of the latest rules of the versions to which some user is routed. */
+    Set<String> listServingTexts() {
+        int permille = candidate == null ? 0 : candidate.permille();
+        return listStreams().stream()
+                .filter(stream -> stream.equals(active) ? permille < RuleSetRecord.ALL_USERS_PERMILLE : permille > 0)
+                .map(StreamRecord::rulesText)
+                .collect(Collectors.toSet());
+    }
+
     void removeFrom(MetadataView metadata, MetadataChanges changes) {
+        GenerationRecord.markRulesChanged(metadata, changes);
+        changes.remove(RulesHold.TABLE.getKey(getName()));
         CheckpointLowerBounds.recordDeletion(metadata, listStreams(), changes);
         changes.remove(RuleSetRecord.TABLE.getKey(getName()));
         changes.remove(Migration.TABLE.getKey(getName()));

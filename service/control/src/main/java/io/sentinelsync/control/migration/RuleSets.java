@@ -10,9 +10,14 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
+import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.RulesHold;
+import io.sentinelsync.cluster.metadata.RulesHold.DeployedRules;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -30,11 +35,14 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to rule sets. Each is one metadata update. Methods block. */
@@ -91,13 +99,24 @@ public final class RuleSets {
             List<String> warnings,
             @Nullable String message,
             @Nullable String holdReason,
-            @Nullable String nextStep) {}
+            @Nullable String nextStep) {
+        public DeployResult withWarning(String warning) {
+            List<String> allWarnings =
+                    Stream.concat(warnings.stream(), Stream.of(warning)).toList();
+            return new DeployResult(
+                    streamId, version, changed, streamCreated, inPlace, allWarnings, message, holdReason, nextStep);
+        }
+    }
 
     /** The outcome of a command, with the fields of {@link DeployResult}. */
     public record CommandResult(
             @Nullable String message,
             @Nullable String holdReason,
-            @Nullable String nextStep) {}
+            @Nullable String nextStep) {
+        public CommandResult withWarning(String warning) {
+            return new CommandResult(message + " " + warning, holdReason, nextStep);
+        }
+    }
 
     /** A committed update. {@code before} is null for a new rule set. */
     private record Transition(@Nullable RuleSetState before, RuleSetState after) {}
@@ -133,7 +152,18 @@ public final class RuleSets {
      * connectionCount} sets the default pace of a migration.
      */
     public DeployResult deployRules(String name, DeployRequest request, long connectionCount) {
-        return deployRules(metadata.readLatest().join(), name, request, connectionCount, false, false);
+        MetadataView latest = metadata.readLatest().join();
+        DeployResult result = deployRules(latest, name, request, connectionCount, false, false);
+        // An omitted audience or claim comes from the backup, and the lost deployments can have changed it.
+        return RulesHold.findActive(latest, name).isEmpty()
+                ? result
+                : result.withWarning(
+                        "Rule set %s was held after a restore, and serves again once all users get these rules. Check that it should have %s."
+                                .formatted(
+                                        name,
+                                        request.overridePolicy(
+                                                        getState(latest, name).tokenPolicy())
+                                                .formatSettings()));
     }
 
     private DeployResult deployRules(
@@ -192,6 +222,7 @@ public final class RuleSets {
         Transition transition = updateRuleSet(
                 name,
                 policyHistory,
+                new DeployedRules(rules.text(), initial.tokenPolicy()),
                 (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
                         .orElseThrow(() -> createConcurrentChangeError(name))
@@ -256,7 +287,8 @@ public final class RuleSets {
                 .map(state -> userSampler.apply(name))
                 .orElse(List.of());
         TokenPolicyHistory nextHistory = policyHistory.withPendingPolicy(rules.getFingerprint(), policy);
-        Transition transition = updateRuleSet(name, nextHistory, (metadataView, current) -> {
+        var deployed = new DeployedRules(stream.rulesText(), policy);
+        Transition transition = updateRuleSet(name, nextHistory, deployed, (metadataView, current) -> {
             if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
                 throw createConcurrentChangeError(name);
             }
@@ -317,7 +349,7 @@ public final class RuleSets {
             return new CommandResult(result.message(), result.holdReason(), result.nextStep());
         }
         List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
-        Transition transition = updateRuleSet(name, null, (metadataView, current) -> {
+        Transition transition = updateRuleSet(name, null, null, (metadataView, current) -> {
             RuleSetState state = getState(metadataView, name);
             if (!Objects.equals(state.policyChange(), initial.policyChange())) {
                 throw createConcurrentChangeError(name);
@@ -349,16 +381,35 @@ public final class RuleSets {
                 RuleSetMessages.describeNextStep(after));
     }
 
+    /** Ends the {@link RulesHold} of a rule set, and returns a message that names what serves again. */
+    public String confirmRestore(String name) {
+        MetadataView confirmed = metadata.update((metadataView, changes) -> {
+                    RuleSetState state = getState(metadataView, name);
+                    if (RulesHold.findActive(metadataView, name).isEmpty()) {
+                        throw state.createConflict("is not held after a restore. Nothing was changed.");
+                    }
+                    changes.remove(RulesHold.TABLE.getKey(name));
+                })
+                .join();
+        RuleSetState state = getState(confirmed, name);
+        String message = "Rule set %s serves again, with version %d and %s."
+                .formatted(name, state.active().version(), state.tokenPolicy().formatSettings());
+        eventLog.recordEvent(
+                ServerError.RESTORED_RULES_CONFIRMED, state.active().id(), message);
+        return message;
+    }
+
     public void deleteRuleSet(String name) {
         metadata.update((metadataView, changes) -> getState(metadataView, name).removeFrom(metadataView, changes))
                 .join();
         eventLog.recordEvent(ServerError.RULE_SET_DELETED, null, "Deleted ruleSet=%s.".formatted(name));
     }
 
-    /** Commits the result of {@code updater} together with {@code policyHistory}, unless that is null. */
+    /** Commits the result of {@code updater} together with {@code policyHistory} and {@code deployed}, which only a deployment has. */
     private Transition updateRuleSet(
             String name,
             @Nullable TokenPolicyHistory policyHistory,
+            @Nullable DeployedRules deployed,
             BiFunction<MetadataView, Optional<RuleSetState>, RuleSetState> updater) {
         var transition = new AtomicReference<Transition>();
         metadata.update((metadataView, changes) -> {
@@ -369,10 +420,27 @@ public final class RuleSets {
                     if (policyHistory != null) {
                         policyHistory.writeTo(name, metadataView, changes);
                     }
+                    if (!current.equals(Optional.of(next))) {
+                        GenerationRecord.markRulesChanged(metadataView, changes);
+                    }
+                    updateHold(metadataView, changes, next, deployed);
                     transition.set(new Transition(current.orElse(null), next));
                 })
                 .join();
         return requireNonNull(transition.get());
+    }
+
+    private static void updateHold(
+            MetadataView metadataView, MetadataChanges changes, RuleSetState next, @Nullable DeployedRules deployed) {
+        if (RulesHold.removeIfObsolete(metadataView, changes, next.getName()) || deployed == null) {
+            return;
+        }
+        Set<String> existingTexts = next.listVersions().stream()
+                .flatMap(stream -> stream.listRules().stream())
+                .map(StreamRules::text)
+                .collect(Collectors.toSet());
+        MetadataKey<RulesHold> key = RulesHold.TABLE.getKey(next.getName());
+        metadataView.get(key).ifPresent(hold -> changes.put(key, hold.withDeployment(deployed, existingTexts)));
     }
 
     private void recordPolicyEvents(Transition transition) {

@@ -44,6 +44,7 @@ public record Condition(
         CERTIFICATE_EXPIRING,
         JWKS_UNAVAILABLE,
         USERS_CANNOT_SYNC,
+        RULES_OUTDATED,
         CLIENTS_AHEAD,
         SLOW_CONFIRMATIONS,
         REQUESTS_FAILING,

@@ -2,6 +2,7 @@ package io.sentinelsync.control.status;
 
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.migration.RuleSetState;
@@ -10,13 +11,20 @@ import io.sentinelsync.control.status.Condition.Severity;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Derives the conditions in which a migration leaves the users of its active version unserved. No I/O. */
+/** Derives the conditions in which a hold or a migration leaves the users of a rule set unserved. No I/O. */
 final class RuleSetConditions {
     private RuleSetConditions() {}
 
     static List<Condition> listConditions(MetadataView metadata) {
         List<Condition> conditions = new ArrayList<>();
         for (RuleSetState state : RuleSetState.listIn(metadata)) {
+            RulesHold.findActive(metadata, state.getName())
+                    .ifPresent(hold -> conditions.add(new Condition(
+                            Severity.CRITICAL,
+                            Code.RULES_OUTDATED,
+                            null,
+                            state.active().id(),
+                            hold.formatMessage(state.getName()))));
             RuleSetState.Candidate candidate = state.candidate();
             int candidatePermille = candidate == null ? 0 : candidate.permille();
             if (candidatePermille == RuleSetRecord.ALL_USERS_PERMILLE) {

@@ -224,6 +224,7 @@ public final class RuleSetActor {
             if (isClosed) {
                 return;
             }
+            closeSessionsIfRefused();
             connectPacer.onTick();
             router.onTick();
             admissionBounds.onTick(environment.nanoClock().getAsLong());
@@ -254,8 +255,7 @@ public final class RuleSetActor {
         return CompletableFuture.runAsync(
                 () -> {
                     isClosed = true;
-                    requests.failRequests(failure);
-                    List.copyOf(sessionsByUser.values()).forEach(session -> session.fail(failure));
+                    failClients(failure);
                     router.getViews().forEach(StreamView::close);
                 },
                 scheduler);
@@ -350,7 +350,21 @@ public final class RuleSetActor {
             throw GatewayError.GATEWAY_UNAVAILABLE.createException(
                     "This node no longer serves ruleSet=%s.".formatted(name));
         }
+        Optional<ServiceException> refusal = environment.sentinel().findClientRefusal(name);
+        if (refusal.isPresent()) {
+            throw refusal.get();
+        }
         rateLimiter.countRequests(userKey, 1, environment.nanoClock().getAsLong());
+    }
+
+    /** A hold can begin, or a rollback can route users to held rules, after a session was registered. */
+    private void closeSessionsIfRefused() {
+        environment.sentinel().findClientRefusal(name).ifPresent(this::failClients);
+    }
+
+    private void failClients(ServiceException failure) {
+        requests.failRequests(failure);
+        List.copyOf(sessionsByUser.values()).forEach(session -> session.fail(failure));
     }
 
     /** Completes when {@code session} may start its reads. */
@@ -402,6 +416,7 @@ public final class RuleSetActor {
     }
 
     private void applyRouting(MetadataView metadata) {
+        closeSessionsIfRefused();
         if (!isClosed && router.updateRouting(metadata)) {
             requests.reevaluateRequests();
             scheduleMisroutedSessions();

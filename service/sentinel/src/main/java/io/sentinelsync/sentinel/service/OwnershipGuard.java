@@ -33,6 +33,7 @@ final class OwnershipGuard {
     private final EventLog eventLog;
     private final SentinelOwner owner;
     private final DatabaseCheck databaseCheck;
+    private final GenerationGuard generationGuard;
 
     @GuardedBy("this")
     private @Nullable ServiceException refusal;
@@ -61,18 +62,28 @@ final class OwnershipGuard {
         this.metadata = metadata;
         this.eventLog = eventLog;
         this.owner = owner;
+        generationGuard = new GenerationGuard(metadata, eventLog);
     }
 
     SentinelOwner getOwner() {
         return owner;
     }
 
+    GenerationGuard getGenerationGuard() {
+        return generationGuard;
+    }
+
     Optional<ServiceException> findRefusal() {
         return findOwnerRefusal().or(databaseCheck::findRefusal);
     }
 
-    /** Returns the refusal of a sentinel that another cluster or a later release wrote, which a takeover ends. */
-    synchronized Optional<ServiceException> findOwnerRefusal() {
+    /** Returns the refusal that a takeover ends: that of {@link #findForeignRefusal}, or of an outdated membership. */
+    Optional<ServiceException> findOwnerRefusal() {
+        return findForeignRefusal().or(generationGuard::findRefusal);
+    }
+
+    /** Returns the refusal of a sentinel that another cluster or a later release wrote. */
+    synchronized Optional<ServiceException> findForeignRefusal() {
         boolean hasCurrentRead = hasReadSentinel && readFailure == null && store.isReachable();
         return refusal != null || hasCurrentRead
                 ? Optional.ofNullable(refusal)
@@ -169,7 +180,11 @@ final class OwnershipGuard {
     /** Reads the sentinel, updates the refusal and returns what it has read. Blocks. */
     @Nullable
     Bytes readSentinel() {
-        return readSentinel(false);
+        try {
+            return readSentinel(false);
+        } finally {
+            generationGuard.completeRead();
+        }
     }
 
     /** Like {@link #readSentinel()}, with {@link SentinelStore#readLatestSentinel}. A refused node must not call it. */
@@ -203,6 +218,9 @@ final class OwnershipGuard {
             found = ForeignOwnerRecord.findRefusal(metadata.getView()).orElse(null);
         } else if (ServiceException.hasCode(found, SentinelError.SOURCE_OWNED)) {
             storeRefusal(found);
+        }
+        if (found == null && databaseCheck.hasRecordedAddress()) {
+            generationGuard.inspectSentinel(sentinel);
         }
         if (updateRefusal(found, owner.isNamedBy(sentinel)) && found != null) {
             eventLog.recordEvent(found::getCode, null, found.getMessage());

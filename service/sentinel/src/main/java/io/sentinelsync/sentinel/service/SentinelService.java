@@ -70,6 +70,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     private final SentinelWriter writer;
     private final SentinelWriter standby;
     private final DeliveryTimer deliveryTimer;
+    private final GenerationPublisher generations;
 
     /** Its monitor is never held during a call. */
     @GuardedBy("router")
@@ -127,6 +128,13 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                                 ? MarkerVotes.Vote.ABSTENTION
                                 : verifier.voteOnMarker(marker, this::checkMarkerAllowed),
                         viewPool));
+        generations = new GenerationPublisher(
+                cluster,
+                guard.getGenerationGuard(),
+                this,
+                this::getWriter,
+                stamps -> submitUnlessRefused(writer, stamps),
+                settings.heartbeatTimeout());
         subscription = metadata.subscribe(this::updateCandidates);
         probe = new SourceProbe(metadata, events, guard, database, this, new RebuildDetector(store, metadata, this));
         heartbeatTask =
@@ -230,6 +238,16 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     @Override
     public Optional<ServiceException> findRefusal() {
         return guard.findRefusal();
+    }
+
+    @Override
+    public Optional<ServiceException> findClientRefusal(String ruleSet) {
+        return guard.getGenerationGuard().findClientRefusal(ruleSet);
+    }
+
+    /** Returns once the sentinel records every committed change of the rules. Returns a warning if it does not within seconds. */
+    public Optional<String> awaitGenerationBump() {
+        return generations.awaitGenerationBump();
     }
 
     @Override
@@ -421,6 +439,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private void sendHeartbeats() {
+        generations.onTimer();
         if (verifier.isRetryDue() && store.isReachable()) {
             probe.requestVerification();
         }

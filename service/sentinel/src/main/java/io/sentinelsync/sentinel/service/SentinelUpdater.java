@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel.service;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
@@ -13,6 +14,7 @@ import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SentinelGenerations;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.RepairPlanner;
@@ -97,6 +99,11 @@ final class SentinelUpdater {
             runRepairStep();
             return false;
         }
+        // Streams publish after a bump, so the holds must precede the first one.
+        if (!guard.getGenerationGuard().isVerified()) {
+            guard.readSentinel();
+            guard.throwIfRefused();
+        }
         // After a restore from backup, the lower bound stops this writer from issuing a counter twice.
         long minCounter = Math.max(epoch.firstCounter(), lastAcknowledgedCounter);
         // A malformed sentinel can match every bump, and a cursor without a position delivers none of its events.
@@ -106,6 +113,7 @@ final class SentinelUpdater {
             return false;
         }
         BsonDocument fields = guard.getOwner().addName(SentinelDocument.encodeBumpFields(generateNonce(), stamps));
+        SentinelGenerations.addGenerations(fields, Generations.readFrom(metadata.getView()));
         // The driver can wait for a server and reconnect after the stamps were selected.
         BooleanSupplier acceptsConnection =
                 () -> !guard.needsVerification() || stamps.stream().allMatch(Stamp::isReaderBarrier);
@@ -302,7 +310,7 @@ final class SentinelUpdater {
             }
         } else if (step instanceof WriteSentinel write
                 && isSkipDue(latest.firstCounter())
-                && installSentinel(observed, write.document())) {
+                && installSentinel(observed, write.document(), latest)) {
             updateEpoch(current -> current.markInstalled(latest.epoch())).get();
             if (latest.epoch() > 1) {
                 eventLog.recordEvent(
@@ -315,11 +323,14 @@ final class SentinelUpdater {
     }
 
     /** A stream can have started the epoch, and a copy that received it would match every later bump. */
-    private boolean installSentinel(@Nullable Bytes observed, SentinelDocument document) {
+    private boolean installSentinel(@Nullable Bytes observed, SentinelDocument document, SentinelEpoch epoch) {
         if (document.epoch() > 1) {
             guard.repeatVerification();
         }
-        return store.replaceSentinel(observed, guard.getOwner().addName(document.toBsonDocument()));
+        Generations generations = guard.getGenerationGuard().prepareRepair(observed, epoch);
+        guard.throwIfRefused();
+        BsonDocument replacement = SentinelGenerations.addGenerations(document.toBsonDocument(), generations);
+        return store.replaceSentinel(observed, guard.getOwner().addName(replacement));
     }
 
     /** Each epoch or fence skips at least one second's worth of counters, so more frequent ones would outrun the clock. */

@@ -36,7 +36,7 @@ final class SourceProbe implements AutoCloseable {
     private static final Duration VERIFIED_INTERVAL = Duration.ofSeconds(5);
 
     /** No stream has this ID, so none takes a probe's barrier for its own. */
-    private static final StreamId PROBE_ID = new StreamId(3);
+    static final StreamId PROBE_ID = new StreamId(3);
 
     private final Metadata metadata;
     private final EventLog events;
@@ -118,10 +118,16 @@ final class SourceProbe implements AutoCloseable {
         if (database.isUndecided() && (hasEpoch() || hasWaitedForFounders())) {
             sentinel.requestBarrier(PROBE_ID, nonce);
         }
+        // A change can precede an outage of the source, and leave no stream that would request a bump.
+        if (guard.isVerified() && guard.getGenerationGuard().isSentinelBehind()) {
+            sentinel.requestBarrier(PROBE_ID, nonce);
+        }
         Duration interval = STARTING_INTERVAL;
         if (startup.isDone()) {
             reportMismatch();
-            interval = guard.isVerified() ? VERIFIED_INTERVAL : REFUSED_INTERVAL;
+            interval = guard.isVerified() && guard.getGenerationGuard().isVerified()
+                    ? VERIFIED_INTERVAL
+                    : REFUSED_INTERVAL;
         }
         PeriodicTasks.scheduleOnce(executor, this::runProbe, interval.toMillis(), MILLISECONDS);
     }

@@ -4,16 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
-import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ClockCounter;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SentinelGenerations;
 import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.SentinelStore;
@@ -22,6 +23,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import org.bson.BsonDocument;
 
 /** Makes this cluster the owner of its source, in an epoch above every counter that any cluster has issued. Blocks. */
 final class SourceTakeover {
@@ -94,21 +96,18 @@ final class SourceTakeover {
                 : 0;
         long usedCounter = Math.max(clockCounter, Math.max(exported.ceiling(), sentinelBound));
         boolean hasOtherOwner = guard.findOwnerRefusal().isPresent();
-        SentinelEpoch next = SentinelEpoch.readFrom(metadata.update((metadataView, changes) -> {
+        boolean isForeign = guard.findForeignRefusal().isPresent();
+        MetadataView updated = metadata.update((metadataView, changes) -> {
                     SentinelEpoch successor =
                             SentinelEpoch.readFrom(metadataView).createSuccessor(usedEpoch, usedCounter);
                     changes.put(SentinelEpoch.KEY, successor);
+                    guard.getGenerationGuard().adoptAtTakeover(metadataView, changes, observed, isForeign);
                     if (hasOtherOwner) {
-                        // Clients can hold that owner's checkpoints, so they wait for the re-snapshot (I7).
-                        long lowerBound = CheckpointIds.fromCounter(successor.firstCounter() - 1);
-                        for (RuleSetRecord ruleSet : metadataView.list(RuleSetRecord.TABLE)) {
-                            changes.put(
-                                    RuleSetRecord.TABLE.getKey(ruleSet.name()),
-                                    ruleSet.withLowerBoundAtLeast(lowerBound));
-                        }
+                        GenerationGuard.withholdEarlierCheckpoints(metadataView, changes, successor);
                     }
                 })
-                .join());
+                .join();
+        SentinelEpoch next = SentinelEpoch.readFrom(updated);
         SentinelOwner owner = guard.getOwner();
         // A sentinel writer installs the epoch, unless the guard stops it. It then finds this write and records it.
         if (guard.findOwnerRefusal().isPresent()) {
@@ -118,7 +117,9 @@ final class SourceTakeover {
                     ThreadLocalRandom.current().nextLong(),
                     List.of(),
                     List.of());
-            if (!store.replaceSentinel(observed, owner.addName(document.toBsonDocument()))
+            BsonDocument replacement =
+                    SentinelGenerations.addGenerations(document.toBsonDocument(), Generations.readFrom(updated));
+            if (!store.replaceSentinel(observed, owner.addName(replacement))
                     && !owner.isNamedBy(store.readSentinel())) {
                 throw new ServiceException(
                         SentinelError.SOURCE_OWNED,

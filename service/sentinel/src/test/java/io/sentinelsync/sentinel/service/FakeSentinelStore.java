@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel.service;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelGenerations;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -49,6 +51,7 @@ final class FakeSentinelStore implements SentinelStore {
         }
     }
 
+    final AtomicInteger readCount = new AtomicInteger();
     volatile Database database;
     volatile Runnable beforeWrite = () -> {};
     volatile Runnable afterMismatch = () -> {};
@@ -69,6 +72,7 @@ final class FakeSentinelStore implements SentinelStore {
 
     @Override
     public Bytes readSentinel() {
+        readCount.incrementAndGet();
         return database.getSentinel();
     }
 
@@ -81,11 +85,11 @@ final class FakeSentinelStore implements SentinelStore {
             throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The connection was not accepted.");
         }
         synchronized (connected) {
-            if (!(SentinelDocument.parse(readSentinel()) instanceof SentinelDocument current)
+            if (!(SentinelDocument.parse(connected.getSentinel()) instanceof SentinelDocument current)
                     || current.epoch() != epoch
                     || current.counter() < minCounter
                     || current.counter() >= ceiling
-                    || !RawBson.wrapDocument(readSentinel())
+                    || !RawBson.wrapDocument(connected.getSentinel())
                             .get(CLUSTER_FIELD, fields.get(CLUSTER_FIELD))
                             .equals(fields.get(CLUSTER_FIELD))) {
                 afterMismatch.run();
@@ -95,6 +99,10 @@ final class FakeSentinelStore implements SentinelStore {
                     .append(COUNTER_FIELD, new BsonInt64(current.counter() + 1))
                     .append(COMPLEMENT_FIELD, new BsonInt64(-current.counter() - 1));
             next.putAll(fields);
+            SentinelGenerations.addGenerations(
+                    next,
+                    SentinelGenerations.readFrom(connected.getSentinel())
+                            .computeMaximum(SentinelGenerations.readFrom(RawBson.encodeDocument(fields))));
             connected.writeSentinel(next);
             afterBump.run();
             return OptionalLong.of(current.counter() + 1);
@@ -106,7 +114,7 @@ final class FakeSentinelStore implements SentinelStore {
         beforeWrite.run();
         Database connected = database;
         synchronized (connected) {
-            Bytes current = readSentinel();
+            Bytes current = connected.getSentinel();
             boolean matches = (current == null) == (expected == null)
                     && SentinelDocument.parse(current).epoch()
                             == SentinelDocument.parse(expected).epoch();

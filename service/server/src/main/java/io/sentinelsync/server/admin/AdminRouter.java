@@ -52,6 +52,7 @@ public final class AdminRouter {
                             SentinelError.SOURCE_OWNED,
                             SentinelError.SOURCE_MISMATCH,
                             SentinelError.SOURCE_EMPTY,
+                            SentinelError.MEMBERSHIP_OUTDATED,
                             ClusterError.NODE_REMOVAL_REFUSED),
             500, List.of(CoreError.INTERNAL_ERROR));
 

@@ -81,24 +81,33 @@ public final class AdminRoutes {
         router.addRoute("PUT /admin/rule-sets/:name", request -> {
             sentinel.checkOwnership();
             String name = request.getParameter("name");
-            return ruleSets.deployRules(
+            RuleSets.DeployResult result = ruleSets.deployRules(
                     name, request.decodeBody(RuleSets.DeployRequest.class), countConnections(status, name));
+            return sentinel.awaitGenerationBump().map(result::withWarning).orElse(result);
         });
         // Not a field of the deployment, which a node of an earlier release would ignore and then deploy.
         router.addRoute(
                 "POST /admin/rule-sets/:name/plan",
                 request -> ruleSets.planDeployment(
                         request.getParameter("name"), request.decodeBody(RuleSets.DeployRequest.class)));
+        router.addRoute("POST /admin/rule-sets/:name/migration", request -> {
+            String name = request.getParameter("name");
+            RuleSets.CommandResult result =
+                    ruleSets.controlMigration(name, request.decodeBody(MigrationCommand.class), () -> {
+                        // The command deploys rules, so it reads the source and can enable post-images there.
+                        sentinel.checkOwnership();
+                        return countConnections(status, name);
+                    });
+            return sentinel.awaitGenerationBump().map(result::withWarning).orElse(result);
+        });
         router.addRoute(
-                "POST /admin/rule-sets/:name/migration",
-                request -> ruleSets.controlMigration(
-                        request.getParameter("name"), request.decodeBody(MigrationCommand.class), () -> {
-                            // The command deploys rules, so it reads the source and can enable post-images there.
-                            sentinel.checkOwnership();
-                            return countConnections(status, request.getParameter("name"));
-                        }));
-        router.addCommand("DELETE /admin/rule-sets/:name", request -> {
+                "POST /admin/rule-sets/:name/confirm-restore",
+                request -> new Outcome(ruleSets.confirmRestore(request.getParameter("name"))));
+        router.addRoute("DELETE /admin/rule-sets/:name", request -> {
             ruleSets.deleteRuleSet(request.getParameter("name"));
+            return sentinel.awaitGenerationBump()
+                    .map(warning -> Map.of("message", warning))
+                    .orElse(Map.of());
         });
     }
 

@@ -116,7 +116,14 @@ final class SentinelCollection {
         }
         BsonDocument increments = new BsonDocument(SentinelStore.COUNTER_FIELD, new BsonInt64(1))
                 .append(SentinelStore.COMPLEMENT_FIELD, new BsonInt64(-1));
-        BsonDocument update = new BsonDocument("$inc", increments).append("$set", fields);
+        var assignments = new BsonDocument();
+        var maxima = new BsonDocument();
+        fields.forEach((name, value) ->
+                (SentinelStore.GENERATION_FIELDS.contains(name) ? maxima : assignments).append(name, value));
+        BsonDocument update = new BsonDocument("$inc", increments).append("$set", assignments);
+        if (!maxima.isEmpty()) {
+            update.append("$max", maxima);
+        }
         try (PinnedSession session = clients.openWriteSession(server -> server.equals(lastServer), acceptsServer)) {
             BsonDocument written = modifySentinel(session, query, update);
             // A query also matches an array that contains the epoch, and $inc keeps a fraction.

@@ -1,0 +1,90 @@
+package io.sentinelsync.cluster.metadata;
+
+import io.sentinelsync.core.StreamId;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The metadata record that a rule set may have lost deployments, because the sentinel had a higher rules generation. The rule
+ * set serves nobody while it routes any user to rules that the operator has not deployed since.
+ *
+ * @param restoredGeneration the generation that the restored metadata or export had
+ * @param sentinelGeneration the sentinel's generation
+ * @param deployments what the operator has deployed since the hold began
+ */
+public record RulesHold(long restoredGeneration, long sentinelGeneration, List<DeployedRules> deployments) {
+    public static final MetadataTable<RulesHold> TABLE = new MetadataTable<>("rules-holds", RulesHold.class);
+
+    /** Identifies rules by their text, because a stream that is rebuilt after a loss has the same rules under a new ID. */
+    public record DeployedRules(String text, TokenPolicy tokenPolicy) {}
+
+    /** Returns the hold of {@code ruleSet} if it refuses clients now. */
+    public static Optional<RulesHold> findActive(MetadataView metadata, String ruleSet) {
+        return metadata.get(TABLE.getKey(ruleSet))
+                .filter(hold -> metadata.get(RuleSetRecord.TABLE.getKey(ruleSet))
+                        .filter(routing -> !hold.allowsStreams(metadata, routing, routing.listServingStreams()))
+                        .isPresent());
+    }
+
+    /** Holds every rule set if {@code sentinelGeneration} exceeds the metadata's, and returns whether it does. */
+    public static boolean holdIfOutdated(MetadataView metadata, MetadataChanges changes, long sentinelGeneration) {
+        long restoredGeneration = Generations.readFrom(metadata).rules();
+        if (sentinelGeneration <= restoredGeneration) {
+            return false;
+        }
+        var hold = new RulesHold(restoredGeneration, sentinelGeneration, List.of());
+        metadata.list(RuleSetRecord.TABLE).forEach(routing -> changes.put(TABLE.getKey(routing.name()), hold));
+        return true;
+    }
+
+    /** Removes the record of {@code ruleSet} once not even a rollback can route a user to the restored rules. */
+    public static boolean removeIfObsolete(MetadataView metadata, MetadataChanges changes, String ruleSet) {
+        boolean isObsolete = metadata.get(TABLE.getKey(ruleSet))
+                .filter(hold -> metadata.get(RuleSetRecord.TABLE.getKey(ruleSet))
+                        .map(routing -> hold.allowsStreams(metadata, routing, routing.listStreams()))
+                        .orElse(true))
+                .isPresent();
+        if (isObsolete) {
+            changes.remove(TABLE.getKey(ruleSet));
+        }
+        return isObsolete;
+    }
+
+    /** Adds {@code deployment}, and drops the earlier ones whose text is not among {@code existingTexts}. */
+    public RulesHold withDeployment(DeployedRules deployment, Set<String> existingTexts) {
+        Stream<DeployedRules> kept = deployments.stream().filter(earlier -> existingTexts.contains(earlier.text()));
+        return new RulesHold(
+                restoredGeneration,
+                sentinelGeneration,
+                Stream.concat(kept, Stream.of(deployment)).distinct().toList());
+    }
+
+    /** Returns the cause, the effect and the remedy, for an operator. */
+    public String formatMessage(String ruleSet) {
+        return """
+                Rule set %s serves nobody, because its rules may be outdated: the metadata was restored with \
+                rulesGeneration=%d, but the source has recorded rulesGeneration=%d. %s\
+                """.formatted(
+                        ruleSet,
+                        restoredGeneration,
+                        sentinelGeneration,
+                        deployments.isEmpty()
+                                ? "Remedy: deploy the current rules with their --audience and --required-claim. If the restored ones are current, run `sentinel-sync rules confirm-restore --rule-set %s`."
+                                        .formatted(ruleSet)
+                                : "It serves again once every user is routed to rules that were deployed since, and those have a checkpoint.");
+    }
+
+    /** A stream's record lists an earlier revision until a checkpoint has a later one, so that publication is awaited too. */
+    private boolean allowsStreams(MetadataView metadata, RuleSetRecord routing, List<StreamId> streamIds) {
+        return streamIds.stream()
+                .map(streamId ->
+                        metadata.get(StreamRecord.TABLE.getKey(streamId)).orElseThrow())
+                .flatMap(stream -> stream.listRules().stream()
+                        .map(rules -> new DeployedRules(
+                                rules.text(),
+                                stream.findTokenPolicy(rules.revision()).orElse(routing.tokenPolicy()))))
+                .allMatch(deployments::contains);
+    }
+}

@@ -1,0 +1,237 @@
+package io.sentinelsync.sentinel.service;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.GenerationRecord;
+import io.sentinelsync.cluster.metadata.Generations;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHold;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelError;
+import io.sentinelsync.sentinel.SentinelGenerations;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the sentinel's {@link Generations} with the metadata's, and holds the result for this node (I11). The metadata
+ * is <i>verified</i> once this node, or a peer, has found an intact sentinel that records no change which the metadata
+ * lacks, or has stored the holds for such a change. It stays verified until its generations decrease. Thread-safe.
+ */
+final class GenerationGuard {
+    private final Metadata metadata;
+    private final EventLog eventLog;
+
+    /** The highest generations of the metadata since it was verified, or null if it is not verified. */
+    @GuardedBy("this")
+    private @Nullable Generations verifiedGenerations;
+
+    /** Below feature level 6, no peer can report its verification, so a node serves clients even if its own fails. */
+    @GuardedBy("this")
+    private boolean isVerificationWaived;
+
+    /** The highest membership generation that a linearizable read has lacked. It outlasts a deletion of the sentinel. */
+    @GuardedBy("this")
+    private long missedMembership;
+
+    private volatile boolean isSentinelBehind;
+
+    GenerationGuard(Metadata metadata, EventLog eventLog) {
+        this.metadata = metadata;
+        this.eventLog = eventLog;
+    }
+
+    /** Returns the generations of this node's copy of the metadata, if it is verified. */
+    synchronized Optional<Generations> findVerifiedGenerations() {
+        Generations current = Generations.readFrom(metadata.getView());
+        // A gateway can keep running while the nodes that hold the metadata are restored.
+        verifiedGenerations = verifiedGenerations != null && current.isAtLeast(verifiedGenerations) ? current : null;
+        return findRefusal().isPresent() ? Optional.empty() : Optional.ofNullable(verifiedGenerations);
+    }
+
+    boolean isVerified() {
+        return findVerifiedGenerations().isPresent();
+    }
+
+    /** Returns whether the last read found a sentinel that no bump has yet raised to the metadata's generations. */
+    boolean isSentinelBehind() {
+        return isSentinelBehind;
+    }
+
+    /** Returns why this node must not use the source: other members, which its metadata lacks, may be replicating it. */
+    synchronized Optional<ServiceException> findRefusal() {
+        long membership = Generations.readFrom(metadata.getView()).membership();
+        if (membership >= missedMembership) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                new ServiceException(SentinelError.MEMBERSHIP_OUTDATED, """
+                This node's metadata has membershipGeneration=%d, but the source has recorded \
+                membershipGeneration=%d, so its disk is from before a change of the cluster's members. It serves no \
+                client and writes nothing to the source. Remedy: connect it to the other members, or restart it with \
+                an empty disk. If they are gone for good, run `sentinel-sync cluster take-over`.\
+                """.formatted(membership, missedMembership)));
+    }
+
+    /** See {@link io.sentinelsync.sentinel.SentinelClient#findClientRefusal}. */
+    synchronized Optional<ServiceException> findClientRefusal(String ruleSet) {
+        if (!isVerified() && !isVerificationWaived) {
+            return findRefusal().or(() -> Optional.of(createUnverifiedError()));
+        }
+        return findRefusal()
+                .or(() -> RulesHold.findActive(metadata.getView(), ruleSet)
+                        .map(hold -> new ServiceException(SentinelError.RULES_OUTDATED, hold.formatMessage(ruleSet))));
+    }
+
+    /**
+     * Compares {@code sentinel}, which is from the cluster's database and has no other owner. Blocks only while the metadata
+     * is unverified, so a node whose copy is merely stale keeps writing without a metadata quorum.
+     */
+    void inspectSentinel(@Nullable Bytes sentinel) {
+        Generations recorded = SentinelGenerations.readFrom(sentinel);
+        MetadataView compared = metadata.getView();
+        isSentinelBehind = !recorded.isAtLeast(Generations.readFrom(compared));
+        if (!Generations.readFrom(compared).isAtLeast(recorded)) {
+            CompletableFuture<MetadataView> comparison = compareWithLatest(recorded);
+            if (isVerified()) {
+                // The next read repeats a failed comparison.
+                Futures.ignoreResult(comparison);
+                return;
+            }
+            compared = comparison.join();
+        }
+        boolean isNewCluster = SentinelEpoch.readFrom(compared).epoch() == 0;
+        if (isNewCluster || SentinelDocument.parse(sentinel) instanceof SentinelDocument) {
+            acceptIfCurrent(compared, recorded);
+        }
+    }
+
+    /** Reports that a read of the sentinel has ended, whatever its result. */
+    synchronized void completeRead() {
+        isVerificationWaived =
+                !isVerified() && (isVerificationWaived || !metadata.getView().isEnabled(FeatureLevel.LEVEL_6));
+    }
+
+    /** Verifies the metadata if it has reached the generations that a peer has verified. */
+    CompletableFuture<?> acceptPeerVerification(Generations peerGenerations) {
+        return metadata.readLatest().thenAccept(latest -> acceptIfCurrent(latest, peerGenerations));
+    }
+
+    /** Increments the pending generations. Fails unless the metadata is verified. */
+    CompletableFuture<?> incrementPending() {
+        return metadata.update((latest, changes) -> {
+            if (!isVerified()) {
+                throw createUnverifiedError();
+            }
+            if (GenerationRecord.hasPendingChange(latest)) {
+                changes.put(GenerationRecord.KEY, GenerationRecord.incrementPending(latest));
+            }
+        });
+    }
+
+    /**
+     * Stores what {@code observed} proves before the sentinel of {@code epoch} replaces it, and returns the generations for
+     * that sentinel. The caller then checks {@link #findRefusal}. Blocks.
+     */
+    Generations prepareRepair(@Nullable Bytes observed, SentinelEpoch epoch) {
+        Generations recorded = SentinelGenerations.readFrom(observed);
+        MetadataView latest = compareWithLatest(recorded).join();
+        if (!isVerified()) {
+            // The lost sentinel can have been that of a cluster which took over the source while this one was stopped.
+            metadata.update((metadataView, changes) -> withholdEarlierCheckpoints(metadataView, changes, epoch))
+                    .join();
+        }
+        return Generations.readFrom(latest).computeMaximum(recorded);
+    }
+
+    /**
+     * Adds to {@code changes} that a takeover continues from the generations of {@code observed}.
+     *
+     * @param isForeign whether another cluster wrote {@code observed}, whose deployments say nothing about this cluster's
+     */
+    void adoptAtTakeover(MetadataView latest, MetadataChanges changes, @Nullable Bytes observed, boolean isForeign) {
+        Generations recorded = SentinelGenerations.readFrom(observed);
+        if (!isForeign) {
+            RulesHold.holdIfOutdated(latest, changes, recorded.rules());
+        }
+        long membership = Math.max(recorded.membership(), getMissedMembership());
+        if (membership > Generations.readFrom(latest).membership()) {
+            // The missing members can have this cluster's ID, and then only a higher generation stops them.
+            membership++;
+        }
+        var adopted = new Generations(recorded.rules(), membership);
+        if (!Generations.readFrom(latest).isAtLeast(adopted)) {
+            changes.put(GenerationRecord.KEY, GenerationRecord.readFrom(latest).adoptGenerations(adopted));
+        }
+    }
+
+    /** Makes connecting clients wait for a checkpoint of {@code epoch}, because they can hold one that the streams lack (I7). */
+    static void withholdEarlierCheckpoints(MetadataView metadataView, MetadataChanges changes, SentinelEpoch epoch) {
+        long lowerBound = CheckpointIds.fromCounter(epoch.firstCounter() - 1);
+        for (RuleSetRecord ruleSet : metadataView.list(RuleSetRecord.TABLE)) {
+            changes.put(RuleSetRecord.TABLE.getKey(ruleSet.name()), ruleSet.withLowerBoundAtLeast(lowerBound));
+        }
+    }
+
+    static ServiceException createUnverifiedError() {
+        return new ServiceException(
+                SentinelError.METADATA_UNVERIFIED,
+                "No running node has compared the metadata with an intact sentinel, so it may be from a backup.");
+    }
+
+    /** The update reads linearizably after the sentinel was read, so a stale copy holds nothing. */
+    private CompletableFuture<MetadataView> compareWithLatest(Generations recorded) {
+        var isOutdated = new AtomicBoolean();
+        return metadata.update((latest, changes) -> {
+                    isOutdated.set(RulesHold.holdIfOutdated(latest, changes, recorded.rules()));
+                    if (isOutdated.get()) {
+                        changes.put(
+                                GenerationRecord.KEY,
+                                GenerationRecord.readFrom(latest)
+                                        .adoptGenerations(new Generations(recorded.rules(), 0)));
+                    }
+                })
+                .thenApply(updated -> {
+                    if (isOutdated.get()) {
+                        eventLog.recordEvent(SentinelError.RULES_OUTDATED, null, """
+                                The source has recorded rulesGeneration=%d, which the metadata lacked, so it was \
+                                restored from before a deployment. Every rule set is held. `status` names the remedy.\
+                                """.formatted(recorded.rules()));
+                    }
+                    if (Generations.readFrom(updated).membership() < recorded.membership()) {
+                        recordMissedMembership(recorded.membership())
+                                .ifPresent(
+                                        refusal -> eventLog.recordEvent(refusal::getCode, null, refusal.getMessage()));
+                    }
+                    return updated;
+                });
+    }
+
+    /** Returns the refusal if it is new. */
+    private synchronized Optional<ServiceException> recordMissedMembership(long membership) {
+        boolean wasRefused = findRefusal().isPresent();
+        missedMembership = Math.max(missedMembership, membership);
+        return wasRefused ? Optional.empty() : findRefusal();
+    }
+
+    private synchronized long getMissedMembership() {
+        return missedMembership;
+    }
+
+    private synchronized void acceptIfCurrent(MetadataView compared, Generations required) {
+        Generations generations = Generations.readFrom(compared);
+        if (generations.isAtLeast(required) && !isVerified()) {
+            verifiedGenerations = generations;
+        }
+    }
+}
