@@ -1,5 +1,9 @@
 package io.sentinelsync.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.source.Chunk;
 import java.time.Duration;
 import java.util.List;
@@ -25,22 +29,32 @@ class UndetectableViolationTest extends ScenarioTestBase {
         assertAnswerEqualsSource();
     }
 
+    /** The limit of A4, which a restore of the data without the sentinel breaks too. */
     @Test
-    @ExpectedToFail(
-            value = "No event shows that another was omitted (A4).",
-            withExceptions = PromiseChecker.Violation.class)
-    void answersAfterOmittedEvent() {
-        source.putDocument(ORDERS, 0, SECOND_OWNER, false);
-        source.getLastCommit().dataEvent = null;
+    void answersWithoutOmittedEventAndReportsNothing() {
+        putDocumentWithoutEvent();
 
-        assertAnswerEqualsSource();
+        assertThatThrownBy(this::assertAnswerEqualsSource)
+                .isInstanceOf(PromiseChecker.Violation.class)
+                .hasMessageStartingWith("P2");
+
+        assertThat(listNewOperations()).isEmpty();
+        assertThat(stream.events).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No event shows that its document is from a later write (A2).",
-            withExceptions = PromiseChecker.Violation.class)
-    void publishesNoDocumentFromAfterItsCheckpoint() {
+    void repairsOmittedEventInRequestedResnapshot() {
+        putDocumentWithoutEvent();
+
+        stream.getLeader().runOnLeader(nowNanos -> stream.getLeader().protocol.requestResnapshot(() -> {}, nowNanos));
+
+        assertResnapshotsOnce(ReplicatorError.RESNAPSHOT_REQUESTED);
+        assertThat(listNewOperations()).hasSize(2).allMatch(operation -> operation.endsWith(" 0"));
+    }
+
+    /** The limit of A2: until the second event arrives, the stream has received a history with one update. */
+    @Test
+    void publishesLaterImageOfDocumentAndReportsNothing() {
         source.holdsCursors = true;
         source.putDocument(ORDERS, 0, SECOND_OWNER, false);
         ModelSource.Commit firstUpdate = source.getLastCommit();
@@ -53,6 +67,14 @@ class UndetectableViolationTest extends ScenarioTestBase {
         source.getLastCommit().deliveryTime = Duration.ofMinutes(1);
         source.holdsCursors = false;
 
-        simulation.runUntil(() -> stream.checker.isAnswered(nonce));
+        assertThatThrownBy(() -> simulation.runUntil(() -> stream.checker.isAnswered(nonce)))
+                .isInstanceOf(PromiseChecker.Violation.class)
+                .hasMessageStartingWith("P1");
+        assertThat(stream.events).isEmpty();
+    }
+
+    private void putDocumentWithoutEvent() {
+        source.putDocument(ORDERS, 0, SECOND_OWNER, false);
+        source.getLastCommit().dataEvent = null;
     }
 }

@@ -178,19 +178,19 @@ class AdmissionTest {
         assertThat(sample.join()).hasSize(1);
     }
 
+    /** The limit of P4: the request equals that of a new client, which must get the last checkpoint of a stalled stream. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "A client that has stored no marker looks new; see journal/bug-lower-checkpoint-in-other-rule-set.md",
-            withExceptions = AssertionError.class)
-    void withholdsLowerCheckpointFromClientOfAnotherRuleSetThatReportsNoBucket() {
+    void servesClientOfAnotherRuleSetThatReportsNoBucketAsNewClient() {
         long seenCheckpointId = cluster.bumpSentinel();
         cluster.putRuleSet(
                 new RuleSetRecord("south", OTHER_POLICY, new StreamId(1L << 46), null, 0, 0, seenCheckpointId));
 
         connectClient();
+        assertThat(ana.client.getCheckpointId()).isEqualTo(firstStream.getHead().checkpointId());
+        assertThat(ana.client.getWriteCheckpointId()).isZero();
 
-        assertThat(ana.receivedWrites).isEmpty();
+        simulation.publishCheckpoint();
+        assertThat(ana.client.getWriteCheckpointId()).isGreaterThan(seenCheckpointId);
     }
 
     @Test

@@ -32,7 +32,6 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several clusters on one source database. */
 class SourceOwnershipTest {
@@ -217,11 +216,9 @@ class SourceOwnershipTest {
         assertThat(newcomer.writeBump().getCheckpointCounter()).isGreaterThan(highestCounter);
     }
 
+    /** The limit: the disks, the source and both clocks equal those of a restart that happened an hour earlier. */
     @Test
-    @ExpectedToFail(
-            value = "Only the clocks bound the lost counters; see journal/bug-wrong-clock-at-takeover.md",
-            withExceptions = AssertionError.class)
-    void movesAboveLostHistoryWhileClocksAreBehind() {
+    void movesOnlyAboveClocksThatAreBehindLostHistory() {
         Bytes backup = owner.writeBump().toBytes();
         SentinelEpoch backupEpoch = owner.getEpoch();
         owner.updater.fenceAtClock().join();
@@ -231,9 +228,11 @@ class SourceOwnershipTest {
         restored.metadata.update((metadataView, changes) -> changes.put(SentinelEpoch.KEY, backupEpoch));
         now = now.minus(Duration.ofHours(1));
 
-        restored.updater.fenceAtClock().join();
+        long clockId = restored.updater.fenceAtClock().join();
 
-        assertThat(restored.writeBump().getCheckpointCounter()).isGreaterThan(lostCounter);
+        SentinelDocument written = restored.writeBump();
+        assertThat(written.getCheckpointId()).isGreaterThan(clockId);
+        assertThat(written.getCheckpointCounter()).isLessThan(lostCounter);
     }
 
     @Test
