@@ -7,5 +7,5 @@
   cutover request and await a new one, so a request that took longer than that interval released none of them.
 - **Fix.** The commit's product code is reverted.
 - **Test.** `UnroutedStreamTest.confirmsEditOnStreamThatLiftsFenceDuringEachCatalogCheck`.
-- **Cost.** The case that the commit fixed [is open again](bug-bypassed-stream-confirms-early.md). It needs a gateway that misses two routing changes and a rename, drop or `$out`
+- **Cost.** The case that the commit fixed was open again, until [the stream itself checked](bug-bypassed-stream-confirms-early.md#the-fix-in-the-stream-060). It needed a gateway that misses two routing changes and a rename, drop or `$out`
   on DocumentDB, whereas this bug needed only a slow stream.

@@ -10,5 +10,7 @@
   Like a node that starts without a metadata quorum, it [marks its segments](bug-unverified-events-served-later.md) in a file. It deletes them unless a connection to [that same database](bug-second-source-restart-deletes-spool.md) is verified.
 - **Tests.** `MarkerVotesTest`; `ProvisionalSpoolTest.servesProvisionalSegmentsOnlyOnceTheirConnectionIsVerified`; `SentinelServiceTest.writesNoStampToCopyAfterReconnection` and the five after it.
 - **Cost.** A marker's write, a round trip and a deletion per node at each start and failover of the source. After either, a node serves no stream from the source until
-  most replicators, or a verified one, reach the source too. Needs feature level 5. A copy that most replicators reach cannot be detected.
-  `SentinelServiceTest.writesNoStampToCopyThatAllNodesReach` is expected to fail.
+  most replicators, or a verified one, reach the source too. Needs feature level 5.
+- **Limit (assumption A6).** An exact copy that most replicators reach cannot be detected: they observe the same as after a failover in which the new primary has every write.
+  Only the application knows which of the two databases receives its writes. Its backend could write each request's nonce through its own connection, so that a copy
+  would delay answers instead, but that changes the client API and was not built. `SentinelServiceTest.writesStampsToExactCopyThatAllNodesReach` tests the limit.

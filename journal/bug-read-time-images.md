@@ -22,4 +22,4 @@ item and version 2 are written, and the source looks the order up only now. Up t
 bump, whose document is right if no other bump has followed. The first execution requires the checkpoint, and the second forbids it. Even a later event with
 version 2 proves nothing, because an application can write the same document twice. A test with two quick bumps examines only the sentinel's collection at one moment.
 
-**Test.** `UndetectableViolationTest.publishesNoDocumentFromAfterItsCheckpoint` is expected to fail.
+**Test.** `UndetectableViolationTest.publishesLaterImageOfDocumentAndReportsNothing` tests the limit, which is assumption A2.

@@ -13,6 +13,6 @@ reopened and verified. Comparing tokens would need no window, but DocumentDB's h
 writes version 2 before the bump, and the cursor omits that event. Both deliver the same bytes, and neither the event of version 1 nor that of the bump counts
 the writes between them. Any document can be the omitted one, so only a scan of all collections before each answer would distinguish them. That is assumption A4.
 
-**Tests.** `RepeatDetectorTest`. `UndetectableViolationTest.answersAfterOmittedEvent` is expected to fail.
+**Tests.** `RepeatDetectorTest`. `UndetectableViolationTest.answersWithoutOmittedEventAndReportsNothing` tests the limit.
 
 **Cost.** One hash of each event, and about 300 kB for each cursor.

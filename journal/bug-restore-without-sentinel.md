@@ -1,4 +1,4 @@
-# A restore of the data without the sentinel leaves stale rows (open)
+# A restore of the data without the sentinel leaves stale rows (assumption A4)
 
 - **Found by** an independent model tester.
 - **Symptom.** In one run without a control, documents were restored while `mongod` ran standalone, and the sentinel was left alone. Clients kept the newer rows, with status healthy.
@@ -8,4 +8,4 @@
 - **Why the rest is not.** After an edit in place, the oplog, the tokens, the sentinel and the catalog equal those after an ordinary restart of `mongod`. Only the documents
   differ, so only a scan of all of them can tell the two apart, and P3 would require it before the first answer after every restart of any member: hours for 2 TB.
 - **Remedy.** Restore `_sentinel_sync` with the data, or run `stream resnapshot`. `verify` shows the differences.
-- **Test.** `UndetectableViolationTest.answersAfterOmittedEvent` changes a document without an event, and is expected to fail.
+- **Test.** `UndetectableViolationTest.answersWithoutOmittedEventAndReportsNothing` tests the limit, and `repairsOmittedEventInRequestedResnapshot` the remedy.
