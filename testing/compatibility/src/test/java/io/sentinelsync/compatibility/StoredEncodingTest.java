@@ -41,6 +41,7 @@ import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.storage.placement.ResumeFloor;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
@@ -168,6 +169,23 @@ class StoredEncodingTest {
                 List.of(
                         "appliedState " + state.toIndexChange(),
                         "stream " + Json.encode(stream).toUtf8()));
+    }
+
+    @Test
+    void encodesSameCheckedRevisionsAndResumeFloor() throws IOException {
+        var earlier = new StreamRules(new StreamId(11), 2, 3, "text", Map.of());
+        RulesHistory history = new RulesHistory(List.of(earlier), null, null)
+                .withRevision(new StreamRules(new StreamId(12), 9, 4, "next", Map.of("jobs|0", "jobs|0|r9")), false);
+
+        assertThat(Json.decode(Json.encode(history), RulesHistory.class).getLastUncheckedRevision())
+                .isEqualTo(2);
+        StoredSamples.assertLinesUnchanged(
+                "checked-revisions.txt",
+                List.of(
+                        "history " + Json.encode(history).toUtf8(),
+                        "resumeFloor "
+                                + Json.encode(new ResumeFloor(new StreamId(13), 5, 2))
+                                        .toUtf8()));
     }
 
     @Test

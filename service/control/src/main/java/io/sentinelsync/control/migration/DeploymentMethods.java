@@ -37,11 +37,12 @@ final class DeploymentMethods {
             return new DeploymentPlan(
                     Method.FIRST_SNAPSHOT, "The rule set is new.", planner.estimateNewStream(null, text), null);
         }
-        Optional<StreamRecord> existing = findReusableStream(state, request, rules);
+        Optional<StreamRecord> existing = findReusableStream(state, rules);
         if (existing.isPresent()) {
             String reason =
                     "Version %d has these rules.".formatted(existing.get().version());
             TokenPolicy policy = selectPolicy(state, existing, request, rules);
+            checkHistoryHidden(metadata, state, existing.get(), policy);
             if (!policy.equals(state.tokenPolicy())) {
                 reason += " The deployment sets %s.".formatted(policy.formatSettings());
             }
@@ -69,9 +70,8 @@ final class DeploymentMethods {
             reason = "Another migration is in progress.";
         } else if (!request.overridePolicy(state.tokenPolicy()).equals(state.tokenPolicy())
                 || state.active().findLatestTokenPolicy().isPresent()) {
-            reason = hasRules(state.active(), rules)
-                    ? "The deployment accepts further tokens, and the stream can store rows of the rules before a change in place."
-                    : "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
+            reason =
+                    "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
         } else if (StreamLoss.readFrom(metadata, state.active().id()) != StreamLoss.NONE) {
             reason = "The stream has lost data.";
         } else if (state.active().listRules().size() >= MAX_REVISION_COUNT) {
@@ -153,35 +153,25 @@ final class DeploymentMethods {
         }
     }
 
-    /**
-     * Returns the version that has {@code rules}, if it is the latest and not rolled back, or active and keeps its users,
-     * and if it may serve the tokens that {@code request} accepts.
-     */
-    Optional<StreamRecord> findReusableStream(RuleSetState state, DeployRequest request, SyncRules rules) {
+    /** Returns the version that has {@code rules}, if it is the latest and not rolled back, or active and keeps its users. */
+    Optional<StreamRecord> findReusableStream(RuleSetState state, SyncRules rules) {
         Candidate candidate = state.candidate();
         return (mayDiscardCandidate(state)
                         ? Stream.of(state.getLatestVersion(), state.active())
                         : Stream.of(state.getLatestVersion()))
                 .filter(stream -> candidate == null || !candidate.isRolledBack() || !stream.equals(candidate.stream()))
                 .filter(stream -> hasRules(stream, rules))
-                .findFirst()
-                .map(stream -> isMigrationWithdrawn(state, stream, request, rules) ? state.active() : stream)
-                .filter(stream ->
-                        !state.exposesEarlierRows(stream, selectPolicy(state, Optional.of(stream), request, rules)));
+                .findFirst();
     }
 
-    /** Returns whether {@code stream} repeats the active rules only for further tokens that {@code request} does not accept. */
-    private boolean isMigrationWithdrawn(
-            RuleSetState state, StreamRecord stream, DeployRequest request, SyncRules rules) {
-        StreamRecord active = state.active();
-        if (!mayDiscardCandidate(state)
-                || !hasRules(active, rules)
-                || !state.exposesEarlierRows(active, getRequestedPolicy(state, stream))) {
-            return false;
+    /** Throws if {@code policy} opens {@code stream} to further tokens while its clients can read rows of earlier rules. */
+    static void checkHistoryHidden(MetadataView metadata, RuleSetState state, StreamRecord stream, TokenPolicy policy) {
+        if (stream.mayServeUncheckedHistory(metadata)
+                && !state.getDeployedPolicy(stream).includesPolicy(policy)) {
+            throw state.createConflict(
+                    "was changed in place by a release before 0.6.0, whose storage nodes could send rows of the earlier rules to %s. Remedy: upgrade every node, and repeat the command."
+                            .formatted(policy.formatSettings()));
         }
-        TokenPolicy policy = selectPolicy(state, Optional.of(stream), request, rules);
-        return !state.exposesEarlierRows(active, policy)
-                && policy.equals(selectPolicy(state, Optional.of(active), request, rules));
     }
 
     private static TokenPolicy getRequestedPolicy(RuleSetState state, StreamRecord stream) {

@@ -54,11 +54,6 @@ public record MigrationCommand(
         }
         TokenPolicyChange held = state.getHeldPolicyChange();
         if (held != null && "confirm".equals(action)) {
-            if (held.streamId() == null && state.exposesEarlierRows(state.getLatestVersion(), held.requested())) {
-                throw state.createConflict(
-                        "was changed in place, so %s could receive rows of earlier rules. Remedy: deploy these values again with %s, which builds a new stream."
-                                .formatted(held.requested().formatSettings(), formatDeployCommand(state.getName())));
-            }
             // The operator has seen only the reason of this hold, so the rules are still checked.
             return state.withoutHeldPolicyChange().withPolicyChange(held.withConfirmation());
         }

@@ -217,15 +217,6 @@ public record RuleSetState(
         return policyChange != null && policyChange.holdReason() == null && policyChange.streamId() != null;
     }
 
-    /**
-     * Returns whether {@code policy} would open {@code stream} to further tokens although it was changed in place. Its
-     * buckets can then have the PUTs and REMOVEs of rows that only earlier rules selected.
-     */
-    boolean exposesEarlierRows(StreamRecord stream, TokenPolicy policy) {
-        return stream.getLatestRules().revision() > 0
-                && !getDeployedPolicy(stream).includesPolicy(policy);
-    }
-
     /** Returns whether the rule set's policy was deployed with rules that have not replaced the active ones yet. */
     boolean isPolicyPending() {
         return isPolicyTiedToRules() && active.findLatestTokenPolicy().isPresent();

@@ -175,7 +175,7 @@ public final class RuleSets {
             boolean isConfirmation) {
         SyncRules rules = compileRequest(name, request);
         Optional<RuleSetState> initial = RuleSetState.findIn(metadataView, name);
-        Optional<StreamRecord> existing = initial.flatMap(state -> methods.findReusableStream(state, request, rules));
+        Optional<StreamRecord> existing = initial.flatMap(state -> methods.findReusableStream(state, rules));
         TokenPolicyHistory policyHistory = initial.map(state -> methods.readPolicyHistory(metadataView, state))
                 .orElse(TokenPolicyHistory.EMPTY);
         if (initial.isPresent() && existing.isEmpty()) {
@@ -296,6 +296,7 @@ public final class RuleSets {
             if (current.isEmpty()) {
                 return new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView));
             }
+            DeploymentMethods.checkHistoryHidden(metadataView, current.get(), stream, policy);
             RuleSetState state = existing.isPresent()
                     ? keepStream(current.get(), deployment)
                     : addDeployment(current.get(), deployment);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
@@ -117,36 +118,20 @@ class InPlaceCommandTest {
                 .join();
         DeployRequest request = createRequest("second", List.of("north", "mobile"), false);
 
-        assertThat(ruleSets.planDeployment("north", request).method()).isEqualTo(Method.MIGRATION);
-        assertThat(ruleSets.deployRules("north", request, 0).streamCreated()).isTrue();
+        assertThat(ruleSets.planDeployment("north", request).method()).isEqualTo(Method.UNCHANGED);
+        assertThat(ruleSets.deployRules("north", request, 0).streamCreated()).isFalse();
 
         StreamRecord active = getState().active();
-        assertThat(active.listRules())
-                .map(rules -> active.findTokenPolicy(rules.revision()).orElseThrow())
-                .containsOnly(TokenPolicy.ofAudience("north"));
-        assertThat(getState().getDeployedPolicy(getState().candidate().stream()).audiences())
-                .containsExactly("north", "mobile");
+        assertThat(active.tokenPolicies())
+                .isEqualTo(publishedRevision == 0 ? Map.of(0, TokenPolicy.ofAudience("north")) : null);
+        assertThat(getState().getDeployedPolicy(active).audiences()).containsExactly("north", "mobile");
         assertThat(active.history().rollbackText()).isNull();
         assertThat(ruleSets.deployRules("north", request, 0).changed()).isFalse();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rollback", "abort", "pause"})
-    void opensNoChangedStreamToAudienceOfDiscardedMigration(String action) {
-
-        deployRules("second");
-        ruleSets.deployRules("north", createRequest("third", List.of("north", "mobile"), false), 0);
-        applyAction(action);
-
-        ruleSets.deployRules("north", createRequest("second", List.of("north", "mobile"), false), 0);
-
-        assertThat(getState().active().findLatestTokenPolicy()).contains(TokenPolicy.ofAudience("north"));
-        assertThat(getState().candidate().stream().rulesText()).contains("second");
-    }
-
-    @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void discardsStreamOfMistypedAudienceAtItsCorrection(boolean isHeld) {
+    void correctsMistypedAudienceOfChangedStreamWithoutMigration(boolean isHeld) {
 
         deployRules("second");
         if (isHeld) {
@@ -163,26 +148,24 @@ class InPlaceCommandTest {
     }
 
     @Test
-    void migratesChangedStreamToRemoveARequiredClaimButNotToAddOne() {
-
+    void opensStreamThatEarlierReleaseChangedToFurtherTokensOnlyAfterTheUpgrade() {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
         deployRules("second");
+        metadata.update(getState().updateHistory(history -> new RulesHistory(history.revisions(), null, null))::writeTo)
+                .join();
+        deployRules("third");
+        assertThat(getState().active().history().getLastUncheckedRevision()).isEqualTo(1);
         String rules = getState().active().rulesText();
+        var restriction = new DeployRequest(rules, null, null, "staff=true", false, false, null, null, false);
+        var opening = new DeployRequest(rules, null, null, "", false, false, null, null, false);
 
-        assertThat(Stream.of("staff=true", "")
-                        .map(claim -> new DeployRequest(rules, null, null, claim, false, false, null, null, false))
-                        .map(request ->
-                                ruleSets.deployRules("north", request, 0).streamCreated()))
-                .containsExactly(false, true);
-    }
+        assertThat(ruleSets.deployRules("north", restriction, 0).changed()).isTrue();
+        assertThatThrownBy(() -> ruleSets.planDeployment("north", opening)).hasMessageContaining("upgrade every node");
+        assertThatThrownBy(() -> ruleSets.deployRules("north", opening, 0)).hasMessageContaining("upgrade every node");
 
-    @Test
-    void refusesConfirmationThatOpensChangedStreamToAFurtherAudience() {
-
-        deployRules("second");
-        var held = new TokenPolicyChange(getState().tokenPolicy(), TokenPolicy.ofAudience("mobile"), null, "Held.");
-        metadata.update(getState().withPolicyChange(held)::writeTo).join();
-
-        assertThatThrownBy(() -> applyAction("confirm")).hasMessageContaining("rows of earlier rules");
+        setFeatureLevel(FeatureLevel.LEVEL_6);
+        assertThat(ruleSets.deployRules("north", opening, 0).streamCreated()).isFalse();
+        assertThat(getState().tokenPolicy()).isEqualTo(TokenPolicy.ofAudience("north"));
     }
 
     @Test
@@ -271,6 +254,11 @@ class InPlaceCommandTest {
         assertThat(renamed.deployRules("north", createRequest("third", null, false), 0)
                         .version())
                 .isEqualTo(3);
+    }
+
+    private void setFeatureLevel(FeatureLevel level) {
+        metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, level))
+                .join();
     }
 
     private DeployResult deployRules(String column) {
