@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
 import io.sentinelsync.control.status.ClusterStatus.StreamView;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
+import io.sentinelsync.core.Address;
+import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.StreamStatus;
@@ -19,6 +22,7 @@ import io.sentinelsync.storage.StorageStatus;
 import io.sentinelsync.stream.StreamState;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,19 @@ class StartupStatusTest {
         assertThat(getCriticalMessage(nodes, Code.STREAM_WITHOUT_LEADER))
                 .contains("metadata quorum")
                 .doesNotContain("start");
+    }
+
+    @Test
+    void namesMissingKeysInsteadOfAdvisingActivation() {
+        var failure = Map.of("host", "auth_app", "cause", "status=503", "hasValidKeys", false);
+        NodeReport report =
+                Json.MAPPER.convertValue(Map.of("gateway", Map.of("jwksFailures", List.of(failure))), NodeReport.class);
+        var node = new NodeView(
+                NODE_IDS.get(0), new Address("localhost", 1), "", List.of(), "starting", FeatureLevel.LATEST, report);
+
+        assertThat(getCriticalMessage(List.of(node), Code.NO_READY_GATEWAY))
+                .contains("gateway.jwks_urls")
+                .doesNotContain("node activate");
     }
 
     @Test

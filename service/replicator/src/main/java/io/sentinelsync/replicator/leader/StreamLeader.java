@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.leader;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
@@ -243,6 +244,11 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     @Override
     public void recordEvent(Reason event) {
         context.recordEvent(streamId, event);
+    }
+
+    @Override
+    public boolean hasFeatureLevel6() {
+        return context.cluster().metadata().getView().isEnabled(FeatureLevel.LEVEL_6);
     }
 
     @Override

@@ -55,6 +55,11 @@ public interface StreamEffects {
         return true;
     }
 
+    /** Returns whether feature level 6 is enabled, so that no node runs an earlier release. */
+    default boolean hasFeatureLevel6() {
+        return true;
+    }
+
     /** Reports, for measurements only, that the next entry will answer {@code request}. */
     void recordAnswer(ObservedRequest request);
 
