@@ -72,6 +72,10 @@ class RenameDetectorTest implements RenameDetector.Database {
                 .isEmpty();
     }
 
+    /**
+     * This is also a limit of the guarantees. An insert into {@code orders} under the temporary name {@code copy}, which another
+     * collection has taken since, leaves the same event, listing and selected documents.
+     */
     @Test
     void ignoresCopyOfSelectedCollectionAndExcludesItOnceItIsLarge() {
         DocumentChange copied = createInsert("copy", 1);
@@ -483,35 +487,18 @@ class RenameDetectorTest implements RenameDetector.Database {
         assertThat(listReportedCollections(SENTINEL)).containsExactly("orders");
     }
 
+    /**
+     * A limit of the guarantees. If {@code orders} and {@code audit} exchange names, the former is updated and they exchange
+     * names again, the cursor receives no event and every listing is unchanged, as it is if nothing happens.
+     */
     @Test
-    @ExpectedToFail(
-            value = "The source omits the events of a name that existed when the cursor opened.",
-            withExceptions = AssertionError.class)
-    void reportsWriteUnderNameThatExistedWhenCursorOpened() {
-        Set<String> excludedNames = detector.listExcludedNames();
-        DocumentChange update = createWrite("audit", 1, 2);
-        storedDocuments.put("orders", update.document());
-        identities.remove("audit");
+    void cannotReportWriteUnderExcludedName() {
+        storedDocuments.put("orders", createWrite("audit", 1, 2).document());
+        queryCount = 0;
 
-        assertThat(
-                        excludedNames.contains("audit")
-                                ? listReportedCollections(SENTINEL)
-                                : listReportedCollections(update, SENTINEL))
-                .containsExactly("orders");
-    }
-
-    /** {@link #ignoresCopyOfSelectedCollectionAndExcludesItOnceItIsLarge} has the same event, listing and selected documents. */
-    @Test
-    @ExpectedToFail(
-            value =
-                    "An insert under a name that another collection has taken since cannot be distinguished from a copy.",
-            withExceptions = AssertionError.class)
-    void reportsInsertUnderTemporaryNameThatAnotherCollectionHasNow() {
-        DocumentChange insert = createInsert("temporary", 1);
-        storedDocuments.put("orders", insert.document());
-        identities.put("temporary", "third");
-
-        assertThat(listReportedCollections(insert)).containsExactly("orders");
+        assertThat(detector.listExcludedNames()).containsExactly("audit");
+        assertThat(detector.resolveEvents(List.of(SENTINEL))).containsExactly(SENTINEL);
+        assertThat(queryCount).isZero();
     }
 
     @Test
