@@ -62,7 +62,7 @@ public interface SentinelClient {
     }
 
     /**
-     * Returns why this node must serve no client of {@code ruleSet}: its metadata is outdated, or may be (I11). After an empty
+     * Returns why this node must serve no client of {@code ruleSet}: its metadata is outdated, or may be (I12). After an empty
      * result, a linearizable read includes the lower bounds that the comparison with the sentinel has stored.
      */
     default Optional<ServiceException> findClientRefusal(String ruleSet) {

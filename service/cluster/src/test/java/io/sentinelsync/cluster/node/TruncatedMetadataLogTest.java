@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import io.sentinelsync.cluster.metadata.GenerationRecord;
+import io.sentinelsync.cluster.metadata.Generations;
+import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Directories;
@@ -13,15 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TruncatedMetadataLogTest {
+    /** No file shows the lost entry. The sentinel does, which OutdatedMetadataIT tests. */
     @Test
-    @ExpectedToFail(
-            value = "No file shows the lost entry; see journal/bug-sole-voter-loses-synced-entries.md",
-            withExceptions = AssertionError.class)
-    void soleVoterRefusesDiskWhoseLogStateAndCopyLackConfirmedEntry(@TempDir Path directory) throws IOException {
-        var streamId = new StreamId(1);
+    void soleVoterHasLowerGenerationAfterItsLogStateAndCopyLoseDeployment(@TempDir Path directory) throws IOException {
         try (var cluster = TestCluster.start(directory, 1)) {
             Path dataDirectory = cluster.getDataDirectory(0);
             Path backup = directory.resolve("backup");
@@ -30,17 +29,21 @@ class TruncatedMetadataLogTest {
                 Files.copy(path, backup.resolve(dataDirectory.relativize(path)));
             }
             cluster.startNodes(0);
-            cluster.getNode(0)
-                    .getClient()
-                    .metadata()
-                    .update((view, changes) -> changes.put(
-                            StreamRecord.TABLE.getKey(streamId), new StreamRecord(streamId, "default", 1, "", false)))
-                    .join();
+            Metadata metadata = cluster.getNode(0).getClient().metadata();
+            metadata.update(GenerationRecord::markRulesChanged).join();
+            Generations confirmed = Generations.readFrom(metadata.update((view, changes) ->
+                            changes.put(GenerationRecord.KEY, GenerationRecord.incrementPending(view)))
+                    .join());
             cluster.stopNodes(0);
             Directories.deleteIfExists(dataDirectory);
             Files.move(backup, dataDirectory);
 
-            assertThatThrownBy(() -> cluster.startNodes(0)).hasMessageContaining("but this node has applied index=");
+            cluster.startNodes(0);
+
+            assertThat(Generations.readFrom(
+                                    cluster.getNode(0).getClient().metadata().getView())
+                            .rules())
+                    .isLessThan(confirmed.rules());
         }
     }
 

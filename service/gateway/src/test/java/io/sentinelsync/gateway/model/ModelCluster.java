@@ -50,9 +50,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Everything behind a gateway, for the rule set {@code default}: metadata, sentinel writer, streams and storage. Thread-safe. */
 public final class ModelCluster implements Feeds, BucketReader, SentinelClient, Metadata {
+    private volatile @Nullable ServiceException clientRefusal;
     public static final String AUDIENCE = "field-ops";
 
     /** How far the epoch's ceiling is ahead of the counter. */
@@ -281,6 +283,16 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         return readStorage(() -> ranges.stream()
                 .map(range -> streams.get(point.streamId()).readPage(point, range, maxPageOperations, drawFault()))
                 .toList());
+    }
+
+    /** Null ends the refusal. */
+    public void setClientRefusal(@Nullable ServiceException refusal) {
+        clientRefusal = refusal;
+    }
+
+    @Override
+    public Optional<ServiceException> findClientRefusal(String ruleSet) {
+        return Optional.ofNullable(clientRefusal);
     }
 
     @Override

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelSyncClient;
@@ -32,7 +32,7 @@ final class SimulatedClient {
 
     /** A failure that disconnects the client instead of failing the test. */
     @Nullable
-    GatewayError expectedError;
+    ErrorCode expectedError;
 
     /** The client reads no more than this many further lines. */
     int remainingLineCount = Integer.MAX_VALUE;

@@ -3,11 +3,13 @@ package io.sentinelsync.replicator.service;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.sentinel.SentinelError;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +72,13 @@ final class RecoveryFence {
     boolean allowsProofByDisks(long checkpointId, boolean hasObservedBarrier, boolean isSuspended) {
         boolean hasSourceEvidence = hasObservedBarrier
                 && (!startedUnverified || getResult(clockAttempt).isPresent());
-        return !LostCounters.mayExceed(metadata.getView(), checkpointId) && (isSuspended || hasSourceEvidence);
+        // Other nodes' gateways can read this log, although members that it lacks have continued the stream.
+        boolean lacksMembers = sentinel.findRefusal()
+                .filter(refusal -> ServiceException.hasCode(refusal, SentinelError.MEMBERSHIP_OUTDATED))
+                .isPresent();
+        return !lacksMembers
+                && !LostCounters.mayExceed(metadata.getView(), checkpointId)
+                && (isSuspended || hasSourceEvidence);
     }
 
     private OptionalLong findFenceId() {

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.SentinelError;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** All members have restarted, and their disks agree with each other. */
@@ -20,12 +23,17 @@ class RecoveryFenceTest {
 
     private final FakeMetadata metadata = new FakeMetadata();
 
+    private Optional<ServiceException> refusal = Optional.empty();
+
     private final RecoveryFence fence = createFence(metadata);
 
     private RecoveryFence createFence(FakeMetadata metadata) {
         return new RecoveryFence(
                 metadata,
-                Reflection.newProxy(SentinelClient.class, (proxy, method, arguments) -> completedFuture(CLOCK_ID)),
+                Reflection.newProxy(
+                        SentinelClient.class,
+                        (proxy, method, arguments) ->
+                                method.getName().equals("findRefusal") ? refusal : completedFuture(CLOCK_ID)),
                 Reflection.newProxy(
                         ReplicatedLog.class,
                         (proxy, method, arguments) ->
@@ -52,6 +60,15 @@ class RecoveryFenceTest {
 
         fence.findLowerBoundId(true);
         assertThat(fence.allowsProofByDisks(HEAD_ID, true, false)).isTrue();
+    }
+
+    @Test
+    void servesNoOldCheckpointOfNodeWhoseMembershipIsOutdated() {
+        refusal = Optional.of(new ServiceException(SentinelError.SOURCE_EMPTY, "Held."));
+        assertThat(fence.allowsProofByDisks(HEAD_ID, false, true)).isTrue();
+
+        refusal = Optional.of(new ServiceException(SentinelError.MEMBERSHIP_OUTDATED, "Outdated."));
+        assertThat(fence.allowsProofByDisks(HEAD_ID, false, true)).isFalse();
     }
 
     @Test

@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the sentinel's {@link Generations} with the metadata's, and holds the result for this node (I11). The metadata
+ * Compares the sentinel's {@link Generations} with the metadata's, and holds the result for this node (I12). The metadata
  * is <i>verified</i> once this node, or a peer, has found an intact sentinel that records no change which the metadata
  * lacks, or has stored the holds for such a change. It stays verified until its generations decrease. Thread-safe.
  */

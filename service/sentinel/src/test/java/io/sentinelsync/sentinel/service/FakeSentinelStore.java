@@ -53,6 +53,7 @@ final class FakeSentinelStore implements SentinelStore {
 
     final AtomicInteger readCount = new AtomicInteger();
     volatile Database database;
+    volatile Runnable beforeRead = () -> {};
     volatile Runnable beforeWrite = () -> {};
     volatile Runnable afterMismatch = () -> {};
     volatile Runnable afterBump = () -> {};
@@ -72,6 +73,7 @@ final class FakeSentinelStore implements SentinelStore {
 
     @Override
     public Bytes readSentinel() {
+        beforeRead.run();
         readCount.incrementAndGet();
         return database.getSentinel();
     }

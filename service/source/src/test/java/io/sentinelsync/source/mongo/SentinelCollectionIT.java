@@ -49,6 +49,18 @@ class SentinelCollectionIT extends MongoSourceFixture {
     }
 
     @Test
+    void neverLowersOrRemovesGeneration() {
+        source.replaceSentinel(null, createSentinel(1, 1));
+
+        source.bumpSentinel(1, 1, 100, BsonDocument.parse("{nonce: 9, rulesGeneration: 5, membershipGeneration: 1}"));
+        source.bumpSentinel(1, 1, 100, BsonDocument.parse("{nonce: 8, rulesGeneration: 4, membershipGeneration: 2}"));
+        bumpSentinel();
+
+        assertThat(RawBson.wrapDocument(source.readSentinel()))
+                .containsAllEntriesOf(BsonDocument.parse("{nonce: 7, rulesGeneration: 5, membershipGeneration: 2}"));
+    }
+
+    @Test
     void neverOverwritesLaterEpochWithDelayedRepair() {
         assertThat(bumpSentinel()).isEmpty();
         assertThat(source.replaceSentinel(null, createSentinel(1, 1))).isTrue();

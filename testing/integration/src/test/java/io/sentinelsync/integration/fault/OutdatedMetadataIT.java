@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A node returns with metadata that lacks changes which the sentinel has recorded, or finds no sentinel (I11). */
+/** A node returns with metadata that lacks changes which the sentinel has recorded, or finds no sentinel (I12). */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OutdatedMetadataIT extends FaultClusterFixture {
     private static final NodeId FOUNDER = new NodeId("node-1");
