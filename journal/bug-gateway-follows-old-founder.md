@@ -11,7 +11,8 @@
   while the stream's placement has further members that have not failed, and none of them answers. A failed probe also clears the cached leader, which can return with another disk.
   `FeedTest.readsNoHeadFromSoleVoterWhileNoOtherMemberAnswers` and `ignoresCachedLeaderThatResumedAloneWhileNoOtherMemberAnswers` failed without it. It was not shown on real processes.
 - **Limit.** The founder's own gateway follows it. So does one whose metadata predates the growth or records all other members as failed, or which reaches only members with empty logs.
-  Those states equal a growth that never finished.
+  Those states equal a growth that never finished. Since 0.6.0 [the sentinel shows the growth](metadata-generations.md): the founder's gateway admits nobody, and its streams
+  neither publish nor offer their old checkpoint to another gateway (`RecoveryFenceTest.servesNoOldCheckpointOfNodeWhoseMembershipIsOutdated`).
 - **Tests.** `FeedTest.keepsBucketFeedAtMemberThatIsAheadOfLeaderWithoutFollower` and `readsNoHeadFromForkThatIsAheadOfIntactMember`; `VoterHistoryTest`.
 - **Cost.** Up to 34 more bytes in a reply, which earlier releases omit and ignore. The search for a sole voter takes up to 1 s while a joining member is silent.
   While a stream grows from one member and all joining members are down, another node that has to search for the leader finds none, until one of them returns, fails or is removed.

@@ -17,6 +17,7 @@ A model's review found a related path: a voter deleted its metadata log at its s
 **Cost.** Optional JSON fields in the manifest and two replies, and one metadata record for each removed node ID. The refusal by metadata clients needs feature level 5.
 In a cluster of two nodes, the intact one waits until the founder is restarted with an empty disk.
 
-**What no fix can prevent.** While the founder is cut off, it has the same disk and receives the same messages as a restored cluster of one node that never grew.
-So it serves its old rules, and a deployment made on it is lost when the majority reaches it.
-`RestartTest.founderLeadsOnlyWithLatestCommittedConfiguration` is expected to fail.
+**What the cluster alone cannot prevent.** While the founder is cut off, it has the same disk and receives the same messages as a restored cluster of one node that never grew.
+So it served its old rules, and a deployment made on it was lost when the majority reached it.
+We took that for a proof that no fix exists, but it ignored the source. Since 0.6.0 [the sentinel counts the changes of the voters](metadata-generations.md). The founder still leads its own logs
+(`RestartTest.founderWithDiskFromBeforeGrowthLeadsAloneWhileItHearsNoPeer`), but serves nobody (`OutdatedMetadataIT`).

@@ -8,3 +8,4 @@
 - **Test.** `RuleSetRestoreTest.refusesExportOnlyIfItHasLaterRulesThanTheExistingRuleSet`. The tester's script, which expects the command to replace the rules, gets the refusal and still fails.
 - **First version.** It refused before any change, compared the versions of different clusters and the rules' text, and counted an unused candidate. A second tester showed that it blocked valid restores.
 - **Cost.** None.
+- **Later.** [The sentinel's generations](metadata-generations.md) hold such rule sets without an export. This check remains for a source that was restored too.

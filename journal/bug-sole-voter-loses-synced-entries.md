@@ -8,7 +8,7 @@
 - **Tests.** `DamagedFilesTest.soleVoterKeepsLogThatEndsBeforeItsState` and `TruncatedMetadataLogTest`.
 - **Cost.** A one-node cluster can refuse a backup that was copied file by file while it ran. [Moving two files away](../docs/cluster.md#the-restart-rule-i9) accepts the loss.
 
-## What nothing can detect
+## What the disk cannot show
 
 | Execution A | Execution B |
 |---|---|
@@ -16,4 +16,7 @@
 
 Both leave a log, a state and a copy that end at or before N - 1, and there is no other node to ask. The node must start after A, so it starts after B.
 The same holds if the whole disk returns to an earlier time. Storing the copy before the confirmation would only move the problem to the loss of both writes.
-`TruncatedMetadataLogTest.soleVoterRefusesDiskWhoseLogStateAndCopyLackConfirmedEntry` is expected to fail.
+
+That argument ignored the source, which can be asked. Since 0.6.0 [the sentinel counts the deployments](metadata-generations.md), so the node starts after B but holds its rule sets.
+The test that expected the log itself to refuse is now `TruncatedMetadataLogTest.soleVoterHasLowerGenerationAfterItsLogStateAndCopyLoseDeployment`, and
+`OutdatedMetadataIT.servesNoRevokedRowAfterOnlyNodeLosesDeployment` shows the hold. Lost commands that change no rules, such as a pause or a drain, are still undone silently.

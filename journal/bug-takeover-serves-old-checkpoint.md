@@ -6,5 +6,7 @@
 - **Fix.** A takeover from another owner raises each rule set's lower bound to the start of the new epoch, in the same update of the metadata.
 - **Test.** `SourceOwnershipTest.withholdsEarlierCheckpointsOnlyAfterTakeoverFromAnotherOwner`. Both variants of the tester's script pass.
 - **Cost.** Clients, which the displaced cluster was refusing, get no checkpoint until the re-snapshot is published.
-- **What remains.** If A was stopped throughout and B's sentinel is deleted, A sees only a deleted sentinel, after which it must serve its last checkpoint.
-  In one run of a second tester, cleared clients got that checkpoint. No test shows this case.
+- **Second case.** If A was stopped throughout and B's sentinel is deleted, A sees only a deleted sentinel, after which it served its last checkpoint.
+  In one run of a second tester, cleared clients got that checkpoint.
+- **Second fix.** A cluster whose [first comparison](metadata-generations.md) finds no intact sentinel raises the same lower bounds before its repair. Clients that connect then wait for the re-snapshot,
+  also if nobody took over. `OutdatedMetadataIT.servesNoOldCheckpointAfterTakeoverAndDeletionOfSentinelWhileStopped` tests it.
