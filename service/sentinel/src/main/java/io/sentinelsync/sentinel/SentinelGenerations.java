@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.sentinelsync.source.SentinelStore.MEMBERSHIP_GENERATION_FIELD;
+import static io.sentinelsync.source.SentinelStore.PROGRESS_GENERATION_FIELD;
 import static io.sentinelsync.source.SentinelStore.RULES_GENERATION_FIELD;
 
 import io.sentinelsync.cluster.metadata.Generations;
@@ -42,10 +43,23 @@ public final class SentinelGenerations {
         return fields;
     }
 
+    /** Returns the progress generation of {@code sentinel}, or 0 if it is absent or damaged. */
+    static long readProgress(@Nullable Bytes sentinel) {
+        return sentinel == null ? 0 : readIfValid(RawBson.wrapDocument(sentinel), PROGRESS_GENERATION_FIELD);
+    }
+
+    /** Adds {@code progressGeneration} to the {@code fields} of a bump. */
+    public static void addProgress(BsonDocument fields, long progressGeneration) {
+        if (progressGeneration > 0) {
+            fields.append(PROGRESS_GENERATION_FIELD, new BsonInt64(progressGeneration));
+        }
+    }
+
     /** Throws IllegalArgumentException for a damaged counter. Text sorts above every number, so no bump would replace it. */
     static void checkFields(BsonDocument document) {
         readGeneration(document, RULES_GENERATION_FIELD);
         readGeneration(document, MEMBERSHIP_GENERATION_FIELD);
+        readGeneration(document, PROGRESS_GENERATION_FIELD);
     }
 
     private static long readIfValid(BsonDocument document, String field) {

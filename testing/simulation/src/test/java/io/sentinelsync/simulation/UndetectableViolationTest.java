@@ -9,15 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source delivers exactly the events of another, valid history, so the stream publishes that history. */
 class UndetectableViolationTest extends ScenarioTestBase {
+    /** The limit of A7: a query between a rename and its reversal returns what an empty range does. */
     @Test
-    @ExpectedToFail(
-            value = "A query between a rename and its reversal returns what an empty range does.",
-            withExceptions = PromiseChecker.Violation.class)
-    void keepsRowsOfCollectionThatHadAnotherNameOnlyBetweenLookups() {
+    void omitsRowsOfCollectionThatHadAnotherNameOnlyBetweenLookups() {
         String identity = source.getLastCommit().collections.get(ORDERS).identity();
         var readCount = new AtomicInteger();
         simulation.workers.forEach(worker ->
@@ -26,7 +23,9 @@ class UndetectableViolationTest extends ScenarioTestBase {
                         : chunk);
         source.invalidateStreams();
 
-        assertAnswerEqualsSource();
+        assertThatThrownBy(this::assertAnswerEqualsSource)
+                .isInstanceOf(PromiseChecker.Violation.class)
+                .hasMessageStartingWith("P2");
     }
 
     /** The limit of A4, which a restore of the data without the sentinel breaks too. */

@@ -20,6 +20,8 @@ public record PausedStreams(List<StreamId> streamIds) {
     /** Pauses or resumes {@code streamId}, and forgets the streams that no longer exist. */
     public static void setPaused(
             MetadataView metadata, MetadataChanges changes, StreamId streamId, boolean shouldPause) {
+        // A backup of a paused stream is then detectably old as soon as that stream has published again.
+        ProgressGeneration.incrementGeneration(metadata, changes);
         changes.put(
                 KEY,
                 new PausedStreams(metadata.list(StreamRecord.TABLE).stream()

@@ -2,11 +2,14 @@ package io.sentinelsync.replicator.service;
 
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.ProgressGeneration;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.LostProgress;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.SentinelStore;
 import java.util.concurrent.Executors;
@@ -15,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds the sentinel's counter to the {@link HeadTimeline} while this node is the coordinator. */
+/** Adds the sentinel's counter to the {@link HeadTimeline}, and increments the {@link ProgressGeneration}, while this node is the coordinator. */
 public final class HeadSampler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HeadSampler.class);
     private static final long PERIOD_SECONDS = 3;
@@ -42,13 +45,20 @@ public final class HeadSampler implements AutoCloseable {
             return;
         }
         try {
-            if (SentinelDocument.parse(store.readSentinel()) instanceof SentinelDocument sentinel) {
+            Bytes encoded = store.readSentinel();
+            if (SentinelDocument.parse(encoded) instanceof SentinelDocument sentinel) {
                 // Like a stream's highest counter, this one includes the sentinel's offset.
                 var sample = new HeadTimeline.Sample(
                         CheckpointIds.toCounter(sentinel.getCheckpointId()), System.currentTimeMillis());
-                metadata.update((metadata, changes) -> changes.put(
-                                HeadTimeline.KEY,
-                                HeadTimeline.readFrom(metadata).addSample(sample)))
+                metadata.update((latest, changes) -> {
+                            changes.put(
+                                    HeadTimeline.KEY,
+                                    HeadTimeline.readFrom(latest).addSample(sample));
+                            // Restored metadata must not catch up with the sentinel unnoticed.
+                            if (!LostProgress.recordIfLost(latest, changes, encoded)) {
+                                ProgressGeneration.incrementGeneration(latest, changes);
+                            }
+                        })
                         .join();
             }
         } catch (RuntimeException e) {

@@ -5,6 +5,7 @@ import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.ProgressGeneration;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.sentinel.CheckpointIds;
@@ -114,6 +115,7 @@ final class SentinelUpdater {
         }
         BsonDocument fields = guard.getOwner().addName(SentinelDocument.encodeBumpFields(generateNonce(), stamps));
         SentinelGenerations.addGenerations(fields, Generations.readFrom(metadata.getView()));
+        SentinelGenerations.addProgress(fields, ProgressGeneration.readFrom(metadata.getView()));
         // The driver can wait for a server and reconnect after the stamps were selected.
         BooleanSupplier acceptsConnection =
                 () -> !guard.needsVerification() || stamps.stream().allMatch(Stamp::isReaderBarrier);
