@@ -28,7 +28,7 @@ final class MemberSupervisor {
      * Time for a group that has outgrown this node's configuration or disk to make contact. It is counted in ticks, because this
      * process receives no message while it is paused.
      */
-    private static final int CONTACT_WAIT_TICKS = FailureTimeouts.scaleCount(12);
+    static final int CONTACT_WAIT_TICKS = FailureTimeouts.scaleCount(12);
 
     private final GroupContext group;
     private final MemberLifecycle lifecycle;

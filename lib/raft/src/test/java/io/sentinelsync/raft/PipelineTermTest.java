@@ -1,6 +1,7 @@
 package io.sentinelsync.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.FailureTimeouts;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +32,7 @@ class PipelineTermTest {
         assertThat(commitPipeline(Path.of(arguments[0])))
                 .as("one leader committed every entry")
                 .isTrue();
+        checkHeartbeatsBypassFullWindow(Path.of(arguments[0], "stalled"));
         System.exit(0);
     }
 
@@ -64,6 +67,32 @@ class PipelineTermTest {
             assertThat(attemptCount)
                     .as("pipelines that an election interrupted")
                     .isLessThan(10);
+        }
+    }
+
+    /** The followers never answer a request with entries, so the window stays full, and only heartbeats can keep the term. */
+    private static void checkHeartbeatsBypassFullWindow(Path groupDirectory) throws IOException {
+        var network = new FaultyNetwork(0);
+        try (var group = new TestGroup(groupDirectory, 3, network, (index, entry) -> {})) {
+            group.commitEntries(1, 100);
+            ReplicatedLog log = group.getNode(group.awaitLeader()).log();
+            var heartbeatCount = new AtomicInteger();
+            network.dropsRequestSilently = request -> request instanceof RaftProtocol.AppendRequest append
+                    && append.body().getEntriesCount() > 0;
+            List<CompletableFuture<Bytes>> results = IntStream.range(0, 40)
+                    .mapToObj(seed -> log.append(TestGroup.createEntry(-seed, 400_000)))
+                    .toList();
+            network.dropsReplySilently = request -> {
+                if (request instanceof RaftProtocol.AppendRequest) {
+                    heartbeatCount.incrementAndGet();
+                }
+                return false;
+            };
+
+            await().atMost(TestGroup.TIMEOUT).until(() -> heartbeatCount.get() >= 100);
+
+            assertThat(log.isLeader()).isTrue();
+            assertThat(results).noneMatch(CompletableFuture::isDone);
         }
     }
 

@@ -1,9 +1,11 @@
 package io.sentinelsync.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,22 +29,37 @@ class RatisHostTest {
             ReplicatedLog founder;
             try {
                 await().atMost(TestGroup.TIMEOUT).until(tickPermits::hasQueuedThreads);
-                founder = node.host()
-                        .openLog(1L << 48, group.getMembers(0), true, new ListStateMachine(directory.resolve("state")));
+                // The wait of this log ends with the ticks after the pause, so its election shows that they have taken
+                // effect.
+                ReplicatedLog earlierFounder = openFounder(group, node, 2L << 48, directory.resolve("earlier"));
+                runTicks(tickPermits, MemberSupervisor.CONTACT_WAIT_TICKS - 1);
+                founder = openFounder(group, node, 1L << 48, directory.resolve("state"));
+                // The pause of the host's timer, which is longer than the wait for contact.
                 Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
 
-                tickPermits.release(3);
+                runTicks(tickPermits, 3);
 
-                await().during(Duration.ofSeconds(2))
-                        .atMost(TestGroup.TIMEOUT)
-                        .failFast(founder::isLeader)
-                        .until(() -> !founder.isLeader());
+                await().atMost(TestGroup.TIMEOUT).until(earlierFounder::isLeader);
+                assertThatThrownBy(() -> founder.readEntry(0))
+                        .matches(failure -> ServiceException.hasCode(failure, RaftError.LOG_RECOVERING));
             } finally {
                 node.state().onLeaderTick = () -> {};
                 tickPermits.release();
             }
             await().atMost(TestGroup.TIMEOUT).until(founder::isLeader);
         }
+    }
+
+    private static ReplicatedLog openFounder(TestGroup group, TestGroup.Node node, long groupId, Path stateDirectory)
+            throws IOException {
+        return node.host().openLog(groupId, group.getMembers(0), true, new ListStateMachine(stateDirectory));
+    }
+
+    /** Returns when the timer has run {@code tickCount} ticks and is blocked again. */
+    private static void runTicks(Semaphore tickPermits, int tickCount) {
+        tickPermits.release(tickCount);
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> tickPermits.availablePermits() == 0 && tickPermits.hasQueuedThreads());
     }
 
     @Test

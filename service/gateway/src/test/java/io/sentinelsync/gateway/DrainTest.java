@@ -1,11 +1,12 @@
 package io.sentinelsync.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -59,10 +60,16 @@ class DrainTest {
     void completesOnlyAfterAnsweringRequestInProgress() throws Exception {
         var response = gateway.sendRequest(gateway.createRequest("/write-checkpoint2.json", "ana", null));
         await().until(() -> gateway.service.getStatistics().pendingRequestCount() == 1);
-        CompletableFuture<Void> drained = gateway.service.drain();
-        stream.close();
+        URI url = gateway.createRequest("/", "ana", null).build().uri();
+        CompletableFuture<Void> drained;
+        try (var idleSocket = new Socket(url.getHost(), url.getPort())) {
+            drained = gateway.service.drain();
+            stream.close();
 
-        MILLISECONDS.sleep(1500);
+            // The last step of the drain closes idle sockets and refuses streams. Only the request can delay it then.
+            assertThat(idleSocket.getInputStream().read()).isEqualTo(-1);
+        }
+        assertDrainingError("/sync/stream", "{}");
 
         assertThat(drained).isNotDone();
         assertThat(gateway.publishUntilAnswered(response).statusCode()).isEqualTo(200);

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -19,6 +20,7 @@ public final class DelayRelay implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Set<Socket> openClients = ConcurrentHashMap.newKeySet();
     private volatile Predicate<Socket> isStalled = client -> false;
+    private final AtomicLong clientMessageCount = new AtomicLong();
     private volatile boolean isPartitioned;
 
     public DelayRelay(int serverPort, Supplier<Duration> delay) throws IOException {
@@ -49,6 +51,11 @@ public final class DelayRelay implements AutoCloseable {
         return listener.getLocalPort();
     }
 
+    /** Returns how many reads have returned bytes of a client. */
+    long getClientMessageCount() {
+        return clientMessageCount.get();
+    }
+
     /** While {@code isPartitioned} is true, no bytes pass in either direction. */
     public void setPartitioned(boolean isPartitioned) {
         this.isPartitioned = isPartitioned;
@@ -76,6 +83,9 @@ public final class DelayRelay implements AutoCloseable {
             target.setTcpNoDelay(true);
             var buffer = new byte[16 << 10];
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+                if (openClients.contains(source)) {
+                    clientMessageCount.incrementAndGet();
+                }
                 Thread.sleep(delay.get().toMillis());
                 while (isPartitioned || (openClients.contains(target) && isStalled.test(target))) {
                     Thread.sleep(10);

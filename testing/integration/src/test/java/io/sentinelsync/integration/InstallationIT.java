@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
@@ -75,6 +76,8 @@ class InstallationIT {
 
     /** Lets the script forget the delays of its first probes, during which it tolerates a longer silence. */
     private static final long SCRIPT_WARMUP_MILLIS = 2500;
+
+    private static final long PROBE_INTERVAL_MILLIS = 250;
 
     /** A sync stream that never reconnects. */
     private record SyncStream(String node, List<String> lines, CompletableFuture<Void> end, Stream<String> body) {}
@@ -183,9 +186,9 @@ class InstallationIT {
 
     @Test
     void keepsClientsWhileAllNodesPause() throws Exception {
-        Thread.sleep(SCRIPT_WARMUP_MILLIS);
+        waitForProbes(SCRIPT_WARMUP_MILLIS);
         cluster.signalNodes("STOP", ALL_NODES);
-        Thread.sleep(1500);
+        waitForProbes(1500);
         cluster.signalNodes("CONT", ALL_NODES);
         waitUntilNodesAreReady();
 
@@ -195,11 +198,11 @@ class InstallationIT {
     /** The remaining node cannot tell this from its own partition. */
     @Test
     void keepsClientsOfNodeThatHasLostItsClusterWhileNoOtherNodeIsReady() throws Exception {
-        Thread.sleep(SCRIPT_WARMUP_MILLIS);
+        waitForProbes(SCRIPT_WARMUP_MILLIS);
         cluster.signalNodes("STOP", List.of(0, 1));
         try {
             await().atMost(TIMEOUT).until(() -> getReadinessStatus(2) == 503);
-            Thread.sleep(4000);
+            waitForProbes(4000);
         } finally {
             cluster.signalNodes("CONT", List.of(0, 1));
         }
@@ -210,10 +213,10 @@ class InstallationIT {
 
     @Test
     void keepsAndAcceptsClientsWhileAllAdminPortsAreSlow() throws Exception {
-        Thread.sleep(SCRIPT_WARMUP_MILLIS);
+        waitForProbes(SCRIPT_WARMUP_MILLIS);
         Collections.fill(adminDelays, Duration.ofMillis(260));
         try {
-            Thread.sleep(3000);
+            waitForProbes(3000);
             openStream();
 
             checkStreamsContinue(streams);
@@ -226,14 +229,14 @@ class InstallationIT {
     @ParameterizedTest
     @ValueSource(strings = {"queueing delay", "loss on new connections", "loss on open connections"})
     void keepsClientsOfNodeWithCongestedNetwork(String congestion) throws Exception {
-        Thread.sleep(SCRIPT_WARMUP_MILLIS);
+        waitForProbes(SCRIPT_WARMUP_MILLIS);
         if (congestion.equals("queueing delay")) {
             adminDelays.set(0, Duration.ofMillis(400));
         } else {
             adminRelays.get(0).stallConnections(congestion.equals("loss on open connections"));
         }
         try {
-            Thread.sleep(3000);
+            waitForProbes(3000);
 
             checkStreamsContinue(streams);
         } finally {
@@ -401,6 +404,17 @@ class InstallationIT {
                     .isNotDone();
             assertThat(stream.lines()).doesNotContain("{\"token_expires_in\":1}");
         }
+    }
+
+    /** Waits for {@code durationMillis}, and until the load balancer has sent each node a message per probe interval in that duration. */
+    private void waitForProbes(long durationMillis) {
+        Map<DelayRelay, Long> targetCounts = Maps.toMap(
+                adminRelays, relay -> relay.getClientMessageCount() + durationMillis / PROBE_INTERVAL_MILLIS);
+        await().pollDelay(Duration.ofMillis(durationMillis))
+                .pollInterval(Duration.ofMillis(20))
+                .atMost(TIMEOUT)
+                .until(() -> adminRelays.stream()
+                        .allMatch(relay -> relay.getClientMessageCount() >= targetCounts.get(relay)));
     }
 
     private String insertPart() {

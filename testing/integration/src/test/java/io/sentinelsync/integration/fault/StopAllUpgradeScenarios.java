@@ -27,7 +27,12 @@ abstract class StopAllUpgradeScenarios extends UpgradeScenarios {
 
         assertLastNodeRefusedBeside(previous);
 
-        assertThat(hashFiles(cluster.getDataDirectory(node))).isEqualTo(storedFiles);
+        // Release 0.1.0 has no file that reserves disk space, and ignores it.
+        Map<Path, HashCode> files = hashFiles(cluster.getDataDirectory(node));
+        Path reserveFile = cluster.getDataDirectory(node).resolve("reserve");
+        files.remove(reserveFile);
+        storedFiles.remove(reserveFile);
+        assertThat(files).isEqualTo(storedFiles);
         restartLastNodeWithPreviousRelease();
     }
 

@@ -1,8 +1,11 @@
 package io.sentinelsync.integration.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.localcluster.JsonAdminClient;
@@ -11,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class StreamLagIT extends FaultClusterFixture {
@@ -64,9 +68,26 @@ class StreamLagIT extends FaultClusterFixture {
             confirmEdit();
         }
 
-        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
-        assertThat(cluster.getAdmin().sendRequest("GET", "/admin/events", null).toString())
-                .contains("SNAPSHOT_COMPLETED")
-                .doesNotContain("STORAGE_LAGGING");
+        // The leader reports no stall for a short time after a pause, so it must make progress beyond that time.
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (stopwatch.elapsed(TimeUnit.SECONDS) < 3) {
+            confirmEdit();
+        }
+        // The leader's stall check records the stream's pause, and a node stores its events in order.
+        int pauseCount = countStalls("STREAM_PAUSED");
+        runStreamCommand("pause");
+        await().atMost(TIMEOUT).until(() -> countStalls("STREAM_PAUSED") > pauseCount);
+        runStreamCommand("resume");
+
+        assertThat(readEvents()).contains("SNAPSHOT_COMPLETED").doesNotContain("STORAGE_LAGGING");
+    }
+
+    /** Counts the stalls that leaders have recorded with {@code reasonCode}. */
+    private int countStalls(String reasonCode) {
+        return Splitter.on(reasonCode + ": ").splitToList(readEvents()).size() - 1;
+    }
+
+    private String readEvents() {
+        return cluster.getAdmin().sendRequest("GET", "/admin/events", null).toString();
     }
 }
