@@ -1,5 +1,6 @@
 package io.sentinelsync.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +8,7 @@ import io.sentinelsync.admin.AdminClient;
 import io.sentinelsync.admin.AdminMessages;
 import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.cli.options.AdminOptions;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +48,9 @@ final class MetadataCommand {
         warnIfUnconfirmed(export, file);
         AdminClient client = admin.createClient();
 
+        checkArgument(
+                versions == null || client.fetchStatus().featureLevel().isAtLeast(FeatureLevel.LEVEL_5),
+                "--rules-version needs featureLevel=5, because earlier releases ignore it. Remedy: upgrade every node first.");
         RestoreResult result = client.restoreMetadata(export, requireNonNullElse(versions, Map.of()));
         System.out.printf(
                 "Restored the rule sets %s. `status` shows their snapshots.%n",
