@@ -11,7 +11,6 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamProgress;
-import io.sentinelsync.replicator.protocol.SnapshotTransitions;
 import io.sentinelsync.stream.StreamState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -92,12 +91,23 @@ final class SnapshotEventAuditor {
                 codes.lastIndexOf(snapshotReason.code()) > codes.lastIndexOf(ReplicatorError.SNAPSHOT_COMPLETED.name());
         // A further cause restarts a snapshot without counting as another, so only the history shows its event.
         if (lacksStart || (initial.state() == StreamState.RESNAPSHOTTING && !isOpenInHistory)) {
-            events.add(SnapshotTransitions.describeResnapshot(snapshotReason));
+            events.add(describeEarlierResnapshot());
         }
         if (initial.state() == StreamState.STREAMING && (lacksStart || !coverage.completed() || isOpenInHistory)) {
             events.add(Reason.of(ReplicatorError.SNAPSHOT_COMPLETED, "The snapshot is complete and published."));
         }
         return events;
+    }
+
+    /** The history can have the original event, so this one must not read as the start of a further re-snapshot. */
+    private Reason describeEarlierResnapshot() {
+        return new Reason(snapshotReason.code(), """
+                %s This is the cause of the re-snapshot with resnapshotCount=%d, which began under an earlier leader and %s. \
+                No further re-snapshot starts; an earlier event can describe the same one.\
+                """.formatted(
+                        snapshotReason.message(),
+                        initial.resnapshotCount(),
+                        initial.state() == StreamState.STREAMING ? "has ended" : "continues"));
     }
 
     /** Returns the codes of the stream's events, except those that this leader has recorded. */

@@ -18,6 +18,7 @@ import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamState;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,7 @@ class SnapshotEventAuditorTest {
 
     private final FakeMetadata metadata = new FakeMetadata();
     private final List<String> recordedCodes = new ArrayList<>();
+    private final List<String> recordedMessages = new ArrayList<>();
     private final ClusterClient cluster = new ClusterClient(new NodeId("new"), null, metadata, nodeId -> true);
 
     /** An empty {@code coveredCount} stands for a stream that only earlier releases have led. */
@@ -64,7 +66,10 @@ class SnapshotEventAuditorTest {
         var progress = new StreamProgress(state, 1, 1, 1, RESNAPSHOT_COUNT, 0, 0, 0, null, RulesRevisions.INITIAL);
         var auditor = new SnapshotEventAuditor(
                 cluster,
-                (code, streamId, message) -> recordedCodes.add(code.name()),
+                (code, streamId, message) -> {
+                    recordedCodes.add(code.name());
+                    recordedMessages.add(message);
+                },
                 STREAM_ID,
                 progress,
                 Reason.of(ReplicatorError.SENTINEL_GAP, "The counter skipped a value."));
@@ -73,6 +78,12 @@ class SnapshotEventAuditorTest {
         auditor.advanceAudit(progress);
 
         assertThat(String.join(" ", recordedCodes)).isEqualTo(expectedCodes);
+        assertThat(recordedMessages)
+                .filteredOn(message -> message.contains("The counter skipped a value."))
+                .hasSize(Collections.frequency(recordedCodes, "SENTINEL_GAP"))
+                .allSatisfy(message -> assertThat(message)
+                        .contains("resnapshotCount=2", "No further re-snapshot")
+                        .doesNotContain("The stream re-snapshots"));
         await().untilAsserted(() -> assertThat(metadata.getView().list(Coverage.TABLE))
                 .containsExactly(new Coverage(STREAM_ID, RESNAPSHOT_COUNT, state == StreamState.STREAMING)));
     }
